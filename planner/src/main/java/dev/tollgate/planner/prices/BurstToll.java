@@ -37,6 +37,7 @@ final class BurstToll {
     private final BurstCalendar calendar;
     private final RecentQueries recent = new RecentQueries();
     private final Curves curves;
+    private final BurstCurves burstCurves;
     private final Peers peers;
     private final boolean charges;
     private final boolean foresees;
@@ -58,8 +59,15 @@ final class BurstToll {
     private double fromS;
     private double lengthS = 1;
 
-    BurstToll(Curves curves, Peers peers, BurstCalendar calendar, boolean charges, boolean foresees) {
+    BurstToll(
+            Curves curves,
+            BurstCurves burstCurves,
+            Peers peers,
+            BurstCalendar calendar,
+            boolean charges,
+            boolean foresees) {
         this.curves = curves;
+        this.burstCurves = burstCurves;
         this.peers = peers;
         this.calendar = calendar;
         this.charges = charges;
@@ -82,9 +90,9 @@ final class BurstToll {
     /** @param waiting queries that have been offered, and are about to be planned */
     void update(Estate estate, Room room, int waiting, double atS) {
         if (detector.isBursting()) {
-            curves.notePeaks(room);
+            burstCurves.notePeaks(room);
         } else {
-            curves.noteCalm(room);
+            burstCurves.noteCalm(room);
             share = peers.usualShare(detector.usualPerS());
         }
         moveTo(atS);
@@ -149,7 +157,7 @@ final class BurstToll {
             if (remembered) {
                 calendar.add(detector.burst());
             }
-            curves.closeBurst(remembered);
+            burstCurves.closeBurst(remembered);
             matters = false;
             charging = false;
             burstCores = 0;

@@ -32,22 +32,6 @@ final class Curve {
     /** The fill to come is taken to be at most this far above full. */
     private static final double MOST_OVERFILL = 0.05;
 
-    // The next burst's level is made of these shares of the last one's level, and of the rent and wall at its peak.
-    private static final double BURST_KEPT = 0.5;
-    private static final double BURST_RENT = 0.37;
-    private static final double BURST_WALL = 0.05;
-    private static final double HIGHEST_BURST_LEVEL = 3;
-
-    // The pace wall's height and growth, over those of the wall, and the most that its exponent can be.
-    private static final double SITE_PACE = 0.4;
-    private static final double LINK_PACE = 1;
-    private static final double PACE_GROWTH = 0.55;
-    private static final double HIGHEST_PACE = 2;
-    /** Prices held the last bursts back, so the next would take more room than they did. */
-    private static final double RISE_WANTED = 1.5;
-
-    private static final double RISE_KEPT = 0.8;
-
     private static final double LARGEST_STEP = 0.2;
     /** A resource that stays full for days must not leave a level that takes hours to come down. */
     private static final double HIGHEST_LEVEL = 300;
@@ -58,17 +42,7 @@ final class Curve {
     /** The mean price of the whole resource for one second. It is what is learned. */
     double level;
 
-    /** What the whole resource costs for one burst, on top of the toll on all cores. */
-    double burstLevel;
-
-    /** By how much the fill has risen in recent bursts. */
-    double burstRise;
-
-    /** The fill before the present burst. */
-    double calmFill;
-
-    double peakFill;
-    /** Its slow mean. */
+    /** The fill's slow mean. */
     double meanFill;
     /** See {@link Endings#unusual}, by horizon. */
     final double[] endings = new double[Endings.HORIZONS.length];
@@ -98,28 +72,6 @@ final class Curve {
     void learn(double fill, double step, double memoryS) {
         level += Math.min(LARGEST_STEP, step) * (price(fill, memoryS) - level);
         level = Math.min(level, HIGHEST_LEVEL * wallHeight / memoryS);
-    }
-
-    /** The same for a burst, by how full the resource got in it. */
-    void learnFromBurst() {
-        double next = burstLevel * (BURST_KEPT + BURST_RENT * rent(peakFill)) + BURST_WALL * wall(peakFill);
-        burstLevel = Math.min(next, HIGHEST_BURST_LEVEL * wallHeight);
-        burstRise = Math.max(peakFill - calmFill, RISE_KEPT * burstRise);
-    }
-
-    /**
-     * A second wall, at the fill with which a burst will end if the rest of it takes its usual room. It keeps the first
-     * queries of a burst from taking a hot resource that the last ones need too.
-     */
-    double paceWall(double fill, double shareToCome) {
-        double atEnd = fill + shareToCome * Math.min(1 - calmFill, RISE_WANTED * burstRise);
-        return (isLink ? LINK_PACE : SITE_PACE)
-                * wallHeight
-                * Math.exp(Math.min(HIGHEST_PACE, paceGrowth() * (atEnd - 1)));
-    }
-
-    double paceGrowth() {
-        return PACE_GROWTH * wallGrowth;
     }
 
     /** Of the whole resource for one second, with the wall spread over the fill's memory. */

@@ -100,31 +100,6 @@ final class Curves {
         }
     }
 
-    void noteCalm(Room room) {
-        for (int resource = 0; resource < curves.length; resource++) {
-            if (isPriced(resource, room)) {
-                curves[resource].calmFill = fill(resource, room);
-            }
-        }
-    }
-
-    void notePeaks(Room room) {
-        for (int resource = 0; resource < curves.length; resource++) {
-            if (isPriced(resource, room)) {
-                curves[resource].peakFill = Math.max(curves[resource].peakFill, fill(resource, room));
-            }
-        }
-    }
-
-    void closeBurst(boolean mattered) {
-        for (Curve curve : curves) {
-            if (mattered) {
-                curve.learnFromBurst();
-            }
-            curve.peakFill = 0;
-        }
-    }
-
     Curve get(int resource) {
         return curves[resource];
     }

@@ -25,10 +25,9 @@ public final class LearnedPricing implements Pricing {
     private final Census census = new Census();
     private final Overruns overruns = new Overruns();
     private final Endings endings = new Endings();
-    private final BurstCalendar calendar = new BurstCalendar();
     private final Curves curves;
     private final Peers peers;
-    private final BurstToll burstToll;
+    private final Bursts bursts;
     private Estate estate;
     private double nowS;
     private double advancedAtS = Double.POSITIVE_INFINITY;
@@ -39,8 +38,7 @@ public final class LearnedPricing implements Pricing {
         this.skills = skills;
         curves = new Curves(estate);
         peers = new Peers(estate, cell, curves);
-        burstToll =
-                new BurstToll(curves, peers, calendar, skills.contains(Skill.BURSTS), skills.contains(Skill.FORESIGHT));
+        bursts = new Bursts(estate, curves, peers, skills);
     }
 
     public static Policy policy() {
@@ -55,7 +53,7 @@ public final class LearnedPricing implements Pricing {
 
     @Override
     public Planner newPlanner() {
-        return new FlowPlanner(estate, new LearnedTariff(curves, overruns, burstToll));
+        return new FlowPlanner(estate, new LearnedTariff(curves, overruns, bursts));
     }
 
     @Override
@@ -63,7 +61,7 @@ public final class LearnedPricing implements Pricing {
         nowS = atS;
         double durationS = overruns.expectedS(query);
         census.offered(query, value, durationS);
-        burstToll.offered(query.cores(), durationS, value, atS);
+        bursts.offered(query, value, durationS, atS);
     }
 
     @Override
@@ -93,7 +91,7 @@ public final class LearnedPricing implements Pricing {
         // The share of a resource that changes hands before this cell hears of it.
         double unseen = skills.contains(Skill.DAMPING) ? peers.stalenessS(own) / scale.turnoverS() : 0;
         curves.reshape(room, scale, unseen);
-        burstToll.update(estate, room, 0, atS);
+        bursts.update(room, 0, atS);
         curves.learn(room, Math.max(0, Math.min(LONGEST_STEP_S, atS - advancedAtS)), census.valuesHaveFallen());
         advancedAtS = atS;
         if (atS - recountedAtS >= scale.memoryS() / RECOUNTS_A_MEMORY) {
@@ -103,19 +101,17 @@ public final class LearnedPricing implements Pricing {
 
     @Override
     public boolean isCrowded() {
-        return burstToll.isCrowded();
+        return bursts.isCrowded();
     }
 
     @Override
     public void gathered(int queries, Room room, double atS) {
-        burstToll.update(estate, room, queries, atS);
+        bursts.update(room, queries, atS);
     }
 
     @Override
     public double bulk(Query query, double value) {
-        double cores =
-                query.cores() * (1 + overruns.expectedS(query) / curves.scale().memoryS());
-        return cores / Math.max(value, Double.MIN_NORMAL);
+        return bursts.bulk(query, value, overruns.expectedS(query));
     }
 
     @Override
@@ -134,12 +130,12 @@ public final class LearnedPricing implements Pricing {
 
     @Override
     public double[] notes() {
-        return Notes.write(census, curves, calendar, nowS);
+        return Notes.write(census, curves, bursts, nowS);
     }
 
     @Override
     public void recall(double[] notes, double writtenAtS) {
-        Notes.read(notes, census, curves, calendar, writtenAtS);
+        Notes.read(notes, census, curves, bursts, writtenAtS);
     }
 
     @Override
@@ -147,6 +143,7 @@ public final class LearnedPricing implements Pricing {
         estate = later;
         curves.amend(later);
         peers.amend(later);
+        bursts.amend(later);
     }
 
     @Override
@@ -163,8 +160,7 @@ public final class LearnedPricing implements Pricing {
 
     private Bulletin.Report report() {
         double trust = census.queries() / (census.queries() + TRUSTED_QUERIES);
-        double usualPerS = burstToll.usualPerS();
-        return new Bulletin.Report(
-                curves.experienceS(), trust * usualPerS, usualPerS, burstToll.perS(), census.means());
+        double usualPerS = bursts.usualPerS();
+        return new Bulletin.Report(curves.experienceS(), trust * usualPerS, usualPerS, bursts.perS(), census.means());
     }
 }

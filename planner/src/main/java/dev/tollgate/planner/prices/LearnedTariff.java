@@ -14,7 +14,7 @@ final class LearnedTariff implements Tariff {
 
     private final Curves curves;
     private final Overruns overruns;
-    private final BurstToll burstToll;
+    private final Bursts bursts;
     private final Heights[] present;
     private final Heights[] idle;
 
@@ -29,10 +29,10 @@ final class LearnedTariff implements Tariff {
         final double[] rentUntil = new double[Endings.HORIZONS.length];
     }
 
-    LearnedTariff(Curves curves, Overruns overruns, BurstToll burstToll) {
+    LearnedTariff(Curves curves, Overruns overruns, Bursts bursts) {
         this.curves = curves;
         this.overruns = overruns;
-        this.burstToll = burstToll;
+        this.bursts = bursts;
         present = new Heights[curves.count()];
         idle = new Heights[curves.count()];
         for (int resource = 0; resource < present.length; resource++) {
@@ -62,9 +62,7 @@ final class LearnedTariff implements Tariff {
         private final double beyond;
         private final double siteWallShare;
         private final double linkWallShare;
-        private final double exposure;
-        private final double crowding;
-        private final double burstToCome;
+        private final Bursts.Charge burst;
         private final double usdWeight;
 
         Charge(Query query, Room room, boolean empty) {
@@ -79,10 +77,7 @@ final class LearnedTariff implements Tariff {
             double ratio = Math.log(memories / Endings.HORIZONS[horizon])
                     / Math.log(Endings.HORIZONS[horizon + 1] / Endings.HORIZONS[horizon]);
             beyond = Math.max(0, Math.min(1, ratio));
-            exposure = empty ? 0 : burstToll.exposure(durationS);
-            burstToCome = empty ? 0 : burstToll.shareToCome();
-            // In a crowd even a short query keeps many others out.
-            crowding = burstToll.isCrowded() ? exposure : 0;
+            burst = bursts.charge(durationS);
             siteWallShare = memories / (memories + Curve.SITE.wallTime());
             linkWallShare = memories / (memories + Curve.LINK.wallTime());
         }
@@ -97,14 +92,10 @@ final class LearnedTariff implements Tariff {
                 // Exactly the idle cost, or a crowd could have an idle estate refuse a query that fits.
                 return wallShare * wallArea(curve, heights, share);
             }
-            double wall = (crowding + wallShare) * wallArea(curve, heights, share);
+            double wall = (burst.crowding() + wallShare) * wallArea(curve, heights, share);
             double later = (1 - beyond) * heights.rentUntil[horizon] + beyond * heights.rentUntil[horizon + 1];
             double rent = curve.level * (spotS * heights.rent + laterS * later) * area(curve.rentGrowth, share);
-            double toll =
-                    exposure * (curve.burstLevel * share + (curve.isLink ? 0 : burstToll.perCore() * amount / 1000));
-            if (burstToCome > 0) {
-                toll += exposure * curve.paceWall(heights.fill, burstToCome) * area(curve.paceGrowth(), share);
-            }
+            double toll = burst.cost(resource, heights.fill, amount, share);
             return wall + Math.min(1, heights.fill / IN_USE_FILL) * (rent + toll);
         }
 
@@ -140,7 +131,7 @@ final class LearnedTariff implements Tariff {
     }
 
     /** Under {@code exp(growth * x)}, from 0 to the share. */
-    private static double area(double growth, double share) {
+    static double area(double growth, double share) {
         double x = growth * share;
         return x < 0.1
                 ? share * (1 + x * (1 / 2.0 + x * (1 / 6.0 + x * (1 / 24.0 + x / 120))))

@@ -1,34 +1,27 @@
 package dev.tollgate.planner.prices;
 
 import java.nio.DoubleBuffer;
-import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** What a leader leaves for its successor. Times are counted from the moment of writing, since clocks differ. */
 final class Notes {
     /** Notes in any other form are ignored, and the prices are learned afresh. */
-    private static final double FORM = 1;
+    private static final double FORM = 2;
 
     private Notes() {}
 
-    static double[] write(Census census, Curves curves, BurstCalendar calendar, double nowS) {
+    static double[] write(Census census, Curves curves, Bursts bursts, double nowS) {
         DoubleStream.Builder out = DoubleStream.builder().add(FORM).add(curves.experienceS());
         DoubleStream.of(census.means()).forEach(out);
         out.add(census.queries()).add(curves.count());
-        IntStream.range(0, curves.count())
-                .mapToObj(curves::get)
-                .forEach(curve -> out.add(curve.level).add(curve.burstLevel).add(curve.burstRise));
-        List<Burst> bursts = calendar.past();
-        bursts.forEach(burst -> out.add(burst.startS() - nowS)
-                .add(burst.lengthS())
-                .add(burst.queries())
-                .add(burst.share()));
+        IntStream.range(0, curves.count()).mapToObj(curves::get).forEach(curve -> out.add(curve.level));
+        bursts.write(out, nowS);
         return out.build().toArray();
     }
 
     /** The estate may have grown since they were written, but never shrinks. */
-    static void read(double[] notes, Census census, Curves curves, BurstCalendar calendar, double writtenAtS) {
+    static void read(double[] notes, Census census, Curves curves, Bursts bursts, double writtenAtS) {
         DoubleBuffer in = DoubleBuffer.wrap(notes);
         if (!in.hasRemaining() || in.get() != FORM) {
             return;
@@ -39,11 +32,7 @@ final class Notes {
         census.inherit(means, in.get());
         for (int resource = 0, count = (int) in.get(); resource < count; resource++) {
             curves.get(resource).level = in.get();
-            curves.get(resource).burstLevel = in.get();
-            curves.get(resource).burstRise = in.get();
         }
-        while (in.hasRemaining()) {
-            calendar.add(new Burst(writtenAtS + in.get(), in.get(), in.get(), in.get()));
-        }
+        bursts.read(in, writtenAtS);
     }
 }

@@ -3,12 +3,10 @@ package dev.tollgate.planner.prices;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.planner.Pricing;
 import dev.tollgate.planner.Verdict;
-import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -85,30 +83,6 @@ class LearnedPricingTest {
 
         assertThat(market.pricing.price(itsSite, market)).isPositive().isEqualTo(price);
         assertThat(novice.price(itsSite, market)).isCloseTo(price, withinPercentage(5));
-    }
-
-    @Test
-    void aBurstThatDoesNotFitRaisesThePriceOfCoresAtOnce() {
-        Market market = new Market(USD_PER_GB);
-        for (int i = 0; i < 600; i++) {
-            market.pass(0.1);
-            market.offer(market.query(1 + i % 10, 10));
-        }
-        // It must stay at the busy site, since an idle one charges nothing.
-        List<String> here = List.of("a");
-        Query wide = Query.of("wide", 10, List.of(new Input("", here, 1, 100, 0, true, null, here)));
-        assertThat(market.plan(wide)).isInstanceOf(Verdict.Place.class);
-        for (int i = 0; i < 1000; i++) {
-            market.pricing.offered(market.query(1 + i % 10, 10), 1, market.nowS);
-        }
-        market.pricing.gathered(1000, market, market.nowS);
-
-        assertThat(market.pricing.isCrowded()).isTrue();
-        assertThat(market.plan(wide)).isInstanceOf(Verdict.Refuse.class);
-        assertThat(market.plan(market.query(1, 10))).isInstanceOf(Verdict.Place.class);
-        market.pass(5);
-        assertThat(market.pricing.isCrowded()).isFalse();
-        assertThat(market.plan(wide)).isInstanceOf(Verdict.Place.class);
     }
 
     @Property(tries = 60, seed = "1")

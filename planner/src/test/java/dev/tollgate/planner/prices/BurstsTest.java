@@ -1,0 +1,120 @@
+package dev.tollgate.planner.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.planner.Verdict;
+import java.nio.DoubleBuffer;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Test;
+
+class BurstsTest {
+    private static final Scale SCALE = new Scale(1, 60, 60, 0, 0, 0, 0);
+
+    @Test
+    void aBurstThatDoesNotFitRaisesThePriceOfCoresAtOnce() {
+        Market market = new Market(0.02);
+        for (int i = 0; i < 600; i++) {
+            market.pass(0.1);
+            market.offer(market.query(1 + i % 10, 10));
+        }
+        // It must stay at the busy site, since an idle one charges nothing.
+        List<String> here = List.of("a");
+        Query wide = Query.of("wide", 10, List.of(new Input("", here, 1, 100, 0, true, null, here)));
+        assertThat(market.plan(wide)).isInstanceOf(Verdict.Place.class);
+        for (int i = 0; i < 1000; i++) {
+            market.pricing.offered(market.query(1 + i % 10, 10), 1, market.nowS);
+        }
+        market.pricing.gathered(1000, market, market.nowS);
+
+        assertThat(market.pricing.isCrowded()).isTrue();
+        assertThat(market.plan(wide)).isInstanceOf(Verdict.Refuse.class);
+        assertThat(market.plan(market.query(1, 10))).isInstanceOf(Verdict.Place.class);
+        market.pass(5);
+        assertThat(market.pricing.isCrowded()).isFalse();
+        assertThat(market.plan(wide)).isInstanceOf(Verdict.Place.class);
+    }
+
+    @Test
+    void aScheduleWithUnevenGapsIsFollowedAndAMissedBurstIsGivenUp() {
+        BurstCalendar calendar = calendarOf(0, 100, 600, 700, 1200, 1300);
+        assertThat(calendar.next(1400)).extracting(Burst::startS).isEqualTo(1800.0);
+        assertThat(calendar.next(1830)).isNull();
+    }
+
+    @Test
+    void burstsWithNoScheduleAreNotExpected() {
+        assertThat(calendarOf(0, 170, 590, 820, 1500).next(1501)).isNull();
+    }
+
+    @Test
+    void aBurstIsMeasuredAndSteadyTrafficIsNotOne() {
+        BurstDetector detector = new BurstDetector();
+        Random random = new Random(1);
+        double nowS = 0;
+        while (!detector.moveTo(nowS, SCALE)) {
+            detector.arrived(1);
+            nowS -= Math.log(random.nextDouble()) / (nowS >= 1000 && nowS < 1002 ? 500 : 10);
+        }
+        assertThat(detector.burst().startS()).isBetween(999.9, 1000.4);
+        assertThat(detector.burst().lengthS()).isCloseTo(2, withinPercentage(15));
+        assertThat(detector.usualPerS()).isCloseTo(10, withinPercentage(10));
+    }
+
+    @Test
+    void neitherANewLeadersBacklogNorSteadyBatchesAreBursts() {
+        BurstDetector detector = new BurstDetector();
+        for (int batch = 0; batch < 500; batch++) {
+            detector.moveTo(batch * 0.02, SCALE);
+            for (int i = 0; i < (batch == 0 ? 10_000 : 100); i++) {
+                detector.arrived(1);
+            }
+            assertThat(detector.isBursting()).isFalse();
+        }
+    }
+
+    @Test
+    void theScheduleOfBurstsCarriesOverToAnotherClock() {
+        Market market = new Market(0);
+        Curves curves = new Curves(market.estate);
+        Bursts bursts =
+                new Bursts(market.estate, curves, new Peers(market.estate, 0, curves), EnumSet.allOf(Skill.class));
+        bursts.read(DoubleBuffer.wrap(new double[] {1, 0, -100, 1, 1000, 1}), 5000);
+        DoubleStream.Builder out = DoubleStream.builder();
+        bursts.write(out, 5050);
+        assertThat(out.build().toArray()).endsWith(-150, 1, 1000, 1);
+    }
+
+    @Test
+    void onlyAResourceThatABurstWouldFillIsPaced() {
+        BurstCurve hot = afterBurst(0.5, 1);
+        BurstCurve cold = afterBurst(0.5, 0.6);
+        double onPace = hot.paceWall(0.75, 0.5);
+        assertThat(hot.paceWall(0.8, 0.5)).isGreaterThan(3 * onPace);
+        assertThat(hot.paceWall(0.8, 0.1)).isLessThan(onPace / 10);
+        assertThat(cold.paceWall(0.55, 0.5)).isLessThan(onPace / 1000);
+    }
+
+    private static BurstCurve afterBurst(double calmFill, double peakFill) {
+        Curve steady = new Curve(false);
+        steady.reshape(0.01, 0, SCALE);
+        BurstCurve curve = new BurstCurve(steady);
+        curve.calmFill = calmFill;
+        curve.peakFill = peakFill;
+        curve.learnFromBurst();
+        return curve;
+    }
+
+    private static BurstCalendar calendarOf(double... startsS) {
+        BurstCalendar calendar = new BurstCalendar();
+        for (double startS : startsS) {
+            calendar.add(new Burst(startS, 1, 1000, 1));
+        }
+        return calendar;
+    }
+}
