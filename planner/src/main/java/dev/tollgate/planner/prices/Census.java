@@ -29,21 +29,13 @@ final class Census {
     /** While there are few queries, one may still count as this many ordinary ones. */
     private static final double EARLY_OUTLIER = 10;
 
-    private static final double RECENT_QUERIES = 200;
-    /** A smaller fall of the values' logarithms may be chance. */
-    private static final double LEAST_FALL = 0.4;
-
     private final double[] means = new double[FIGURES];
     private final double[] counts = new double[FIGURES];
-
-    private double recentLogValue;
 
     void offered(Query query, double value, double durationS) {
         if (value > 0) {
             add(VALUE, value);
             means[LOG_VALUE] += step(LOG_VALUE) * (Math.log(value) - means[LOG_VALUE]);
-            recentLogValue +=
-                    Math.max(1 / RECENT_QUERIES, 2 / (counts[LOG_VALUE] + 1)) * (Math.log(value) - recentLogValue);
         }
         boolean joins = query.singleSite();
         for (Input input : query.inputs()) {
@@ -65,7 +57,6 @@ final class Census {
 
     void inherit(double[] earlier, double queries) {
         System.arraycopy(earlier, 0, means, 0, FIGURES);
-        recentLogValue = means[LOG_VALUE];
         // A figure of which there was no sample yet must still follow the first ones at once.
         Arrays.setAll(counts, figure -> earlier[figure] != 0 || figure == LOG_VALUE || figure == JOINS ? queries : 0);
     }
@@ -79,9 +70,16 @@ final class Census {
         return gb;
     }
 
-    /** Whether the latest queries are worth clearly less than those from which the prices were learned. */
-    boolean valuesHaveFallen() {
-        return means[LOG_VALUE] - recentLogValue > LEAST_FALL;
+    /** Forgets the values from before the run. */
+    void restartValues(Slump.Run run) {
+        means[VALUE] = run.value();
+        means[LOG_VALUE] = run.logValue();
+        counts[VALUE] = run.queries();
+        counts[LOG_VALUE] = run.queries();
+    }
+
+    double usualValue() {
+        return Scale.valueOf(means);
     }
 
     double[] means() {

@@ -12,10 +12,6 @@ final class Curves {
     /** A young leader learns faster, so that it has usable levels within a minute. */
     private static final double SHARE_OF_EXPERIENCE = 0.15;
 
-    // After values have fallen, a level falls this many times as fast while its resource is below this fill.
-    private static final double HASTE = 30;
-    private static final double SPARE_FILL = 0.75;
-
     private static final double HABIT_MEMORIES = 2.5;
     private static final double HABIT_SHARE_OF_EXPERIENCE = 0.08;
     private static final double DOLLAR_WEIGHT = 0.18;
@@ -26,6 +22,9 @@ final class Curves {
     private Curve[] curves = new Curve[0];
     private double usualUsdPerGb;
     private Scale scale = Scale.UNKNOWN;
+    /** The usual value for which the levels stand. */
+    private double levelsValue;
+
     private double experienceS;
     /** Without what was inherited, which does not include the habits. */
     private double ownExperienceS;
@@ -33,7 +32,6 @@ final class Curves {
     private long version;
 
     Curves(Estate estate) {
-
         this.estate = estate;
         amend(estate);
     }
@@ -54,6 +52,7 @@ final class Curves {
     /** Fits the curves to the traffic. */
     void reshape(Room room, Scale latest, double blur) {
         scale = latest;
+        revalue(scale.value());
         version++;
         for (int resource = 0; resource < curves.length; resource++) {
             if (isPriced(resource, room)) {
@@ -64,8 +63,21 @@ final class Curves {
         }
     }
 
-    /** @param cheaper whether values have fallen, so that a resource with room to spare may be priced far too high */
-    void learn(Room room, double elapsedS, boolean cheaper) {
+    /** Levels are multiples of the usual value, and so follow it at once. */
+    void revalue(double value) {
+        if (value > 0) {
+            for (Curve curve : curves) {
+                curve.level *= levelsValue > 0 ? value / levelsValue : 1;
+            }
+            levelsValue = value;
+        }
+    }
+
+    double levelsValue() {
+        return levelsValue;
+    }
+
+    void learn(Room room, double elapsedS) {
         if (scale.value() == 0) {
             return;
         }
@@ -74,9 +86,7 @@ final class Curves {
         double step = elapsedS / learningS();
         for (int resource = 0; resource < curves.length; resource++) {
             if (isPriced(resource, room) && room.reachable(resource)) {
-                double fill = fill(resource, room);
-                double haste = cheaper && fill < SPARE_FILL ? HASTE : 1;
-                curves[resource].learn(fill, haste * step, scale.memoryS());
+                curves[resource].learn(fill(resource, room), step, scale.memoryS());
             }
         }
     }

@@ -11,6 +11,8 @@ import dev.tollgate.planner.flow.FlowPlanner;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One cell's share of the default prices. See docs/prices.md. */
 public final class LearnedPricing implements Pricing {
@@ -23,12 +25,14 @@ public final class LearnedPricing implements Pricing {
 
     private final Set<Skill> skills;
     private final Census census = new Census();
+    private final Slump slump = new Slump();
     private final Overruns overruns = new Overruns();
     private final Endings endings = new Endings();
     private final Curves curves;
     private final Peers peers;
     private final Bursts bursts;
     private Estate estate;
+    private @Nullable Room lastRoom;
     private double nowS;
     private double advancedAtS = Double.POSITIVE_INFINITY;
     private double recountedAtS = Double.NEGATIVE_INFINITY;
@@ -62,6 +66,13 @@ public final class LearnedPricing implements Pricing {
         double durationS = overruns.expectedS(query);
         census.offered(query, value, durationS);
         bursts.offered(query, value, durationS, atS);
+        if (value > 0 && slump.offered(value, census.usualValue(), bursts.usualPerS(), atS)) {
+            census.restartValues(slump.takeRun());
+            peers.doubtValues(report(), atS);
+            if (lastRoom != null) {
+                reshape(lastRoom);
+            }
+        }
     }
 
     @Override
@@ -86,15 +97,15 @@ public final class LearnedPricing implements Pricing {
     public void advance(Room room, double atS) {
         nowS = atS;
         peers.forgetSilent(atS);
-        Bulletin.Report own = report();
-        Scale scale = peers.scale(own);
-        // The share of a resource that changes hands before this cell hears of it.
-        double unseen = skills.contains(Skill.DAMPING) ? peers.stalenessS(own) / scale.turnoverS() : 0;
-        curves.reshape(room, scale, unseen);
+        lastRoom = room;
+        reshape(room);
+        if (IntStream.range(0, estate.resourceCount()).allMatch(resource -> room.used(resource) == 0)) {
+            slump.estateIsEmpty();
+        }
         bursts.update(room, 0, atS);
-        curves.learn(room, Math.max(0, Math.min(LONGEST_STEP_S, atS - advancedAtS)), census.valuesHaveFallen());
+        curves.learn(room, Math.max(0, Math.min(LONGEST_STEP_S, atS - advancedAtS)));
         advancedAtS = atS;
-        if (atS - recountedAtS >= scale.memoryS() / RECOUNTS_A_MEMORY) {
+        if (atS - recountedAtS >= curves.scale().memoryS() / RECOUNTS_A_MEMORY) {
             recountEndings(room);
         }
     }
@@ -149,6 +160,14 @@ public final class LearnedPricing implements Pricing {
     @Override
     public double price(int resource, Room room) {
         return curves.price(resource, room);
+    }
+
+    private void reshape(Room room) {
+        Bulletin.Report own = report();
+        Scale scale = peers.scale(own, nowS);
+        // The share of a resource that changes hands before this cell hears of it.
+        double unseen = skills.contains(Skill.DAMPING) ? peers.stalenessS(own) / scale.turnoverS() : 0;
+        curves.reshape(room, scale, unseen);
     }
 
     private void recountEndings(Room room) {

@@ -36,6 +36,7 @@ final class Peers {
     private final Peer[] peers;
     private int[][] ownedBy = new int[0][];
     private int[] everything = new int[0];
+    private double ownValuesUntilS = Double.NEGATIVE_INFINITY;
 
     Peers(Estate estate, int cell, Curves curves) {
         this.cell = cell;
@@ -77,6 +78,10 @@ final class Peers {
         if (bulletin.endings().length > 0) {
             peer.endings = bulletin.endings();
         }
+        if (bulletin.levels().length == 0 || nowS < ownValuesUntilS) {
+            return;
+        }
+        curves.revalue(scale(own, nowS).value());
         if (bulletin.levels().length == everything.length && isNovice(own, bulletin.report())) {
             takeLevels(everything, bulletin.levels());
             curves.inheritExperience(bulletin.report().experienceS());
@@ -106,7 +111,7 @@ final class Peers {
     }
 
     /** Of all the cells' traffic together, so that all set their prices in the same units. */
-    Scale scale(Report own) {
+    Scale scale(Report own, double nowS) {
         double weights = own.weight() + sum(Report::weight);
         if (weights == 0) {
             return Scale.UNKNOWN;
@@ -118,7 +123,16 @@ final class Peers {
                 blend(means, peer.report, weights);
             }
         }
+        if (nowS < ownValuesUntilS) {
+            means[Census.VALUE] = own.means()[Census.VALUE];
+            means[Census.LOG_VALUE] = own.means()[Census.LOG_VALUE];
+        }
         return Scale.of(means);
+    }
+
+    /** Values have slumped here. If they have everywhere, the others' values and levels are out of date for a moment. */
+    void doubtValues(Report own, double nowS) {
+        ownValuesUntilS = nowS + TABLES_PERIOD_S + 2 * stalenessS(own);
     }
 
     double usualShare(double ownPerS) {

@@ -30,7 +30,7 @@ record Scale(
 
     /** From the means of a {@link Census}. */
     static Scale of(double[] means) {
-        double value = Math.min(means[Census.VALUE], MOST_VALUE_SKEW * Math.exp(means[Census.LOG_VALUE]));
+        double value = valueOf(means);
         double turnoverS = Math.max(SHORTEST_S, ratio(means, Census.WORK, Census.CORES));
         double longS = Math.max(turnoverS, ratio(means, Census.WORK_TIMES_DURATION, Census.WORK));
         return new Scale(
@@ -41,6 +41,10 @@ record Scale(
                 ratio(means, Census.KBPS_SQUARED, Census.KBPS),
                 value * ratio(means, Census.WORK, Census.WORK_SQUARED) * ratio(means, Census.WORK, Census.GB),
                 means[Census.JOINS]);
+    }
+
+    static double valueOf(double[] means) {
+        return Math.min(means[Census.VALUE], MOST_VALUE_SKEW * Math.exp(means[Census.LOG_VALUE]));
     }
 
     private static double ratio(double[] means, int over, int under) {

@@ -8,7 +8,10 @@ import dev.tollgate.model.Query;
 import dev.tollgate.planner.Pricing;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The small learners, each alone. */
 class LearningTest {
@@ -50,13 +53,40 @@ class LearningTest {
         assertThat(novice.price(site, market)).isZero();
     }
 
-    @Test
-    void pricesSoonFallAfterASpellOfHighValues() {
-        market.overload(600, 1000);
-        market.overload(60, 1);
+    @ParameterizedTest
+    @ValueSource(doubles = {10, 1000, 1e9})
+    void pricesFallWithinSecondsAfterASpellOfHighValues(double high) {
+        market.overload(600, high);
+        market.overload(3, 1);
         Market plain = new Market(0);
-        plain.overload(660, 1);
-        assertThat(market.overload(30, 1)).isGreaterThan(plain.overload(30, 1) * 3 / 4);
+        plain.overload(603, 1);
+        assertThat(market.overload(30, 1)).isGreaterThan(plain.overload(30, 1) * 9 / 10);
+    }
+
+    @Test
+    void aFloodOfCheapQueriesIsNoSlumpUnlessTheEstateHasEmptied() {
+        Slump slump = new Slump();
+        for (int i = 0; i < 1000; i++) {
+            assertThat(slump.offered(1, 1, 10, i / 10.0)).isFalse();
+        }
+        for (int i = 0; i < 5000; i++) {
+            assertThat(slump.offered(0.01, 1, 10, 100.5)).isFalse();
+        }
+
+        slump.estateIsEmpty();
+
+        assertThat(slump.offered(0.01, 1, 10, 100.5)).isTrue();
+        assertThat(slump.takeRun().value()).isCloseTo(0.01, withinPercentage(0.1));
+    }
+
+    @Test
+    void rareDearQueriesAreNotMissedBetweenTwoOfThem() {
+        Slump slump = new Slump();
+        Random random = new Random(1);
+        for (int i = 0; i < 20_000; i++) {
+            assertThat(slump.offered(random.nextInt(20) == 0 ? 1000 : 1, 14, 10, i / 10.0))
+                    .isFalse();
+        }
     }
 
     private static Placement holding(String site) {
