@@ -41,6 +41,8 @@ final class Attempt {
 
     /** When it stops waiting for probes and loans. It is set at the first plan. */
     long deadline = Timeline.NEVER;
+    /** See {@link SecondLooks}. */
+    long secondLookUntil = Timeline.LONG_AGO;
     /** Plans that have fallen through since it last waited. */
     int failedPlans;
     /** How often it has gone to the waiting room. */

@@ -34,6 +34,7 @@ final class Pipeline implements Booking.Listener {
     private final Intake intake;
     private final WaitingRoom waitingRoom;
     private final Seniority seniority = new Seniority();
+    private final SecondLooks secondLooks = new SecondLooks();
     private final Earmarks earmarks;
     private final ProofOfLife proofs;
     private final Deque<Booking> secured = new ArrayDeque<>();
@@ -73,6 +74,7 @@ final class Pipeline implements Booking.Listener {
         Attempt attempt = new Attempt(query, valueOf(query), time.stamp());
         term.pricing().offered(query, attempt.value, time.nowS());
         seniority.offered(query);
+        secondLooks.arrived(attempt);
         intake.arrived(attempt);
         return attempt;
     }
@@ -223,9 +225,12 @@ final class Pipeline implements Booking.Listener {
     }
 
     private void waitOrReject(Attempt attempt, Decision.Rejection refusal) {
+        if (refusal.reason().equals(Reasons.NO_CAPACITY)) {
+            secondLooks.consider(attempt, term.patience().limit(), time.now());
+        }
         long until = refusal.reason().equals(Reasons.UNREACHABLE)
                 ? term.patience().waitForRecoveryUntil(attempt)
-                : term.patience().waitForRoomUntil(attempt);
+                : Math.max(attempt.secondLookUntil, term.patience().waitForRoomUntil(attempt));
         // The arrival stamp may run a little ahead of the clock, and that is no reason to wait.
         if (refusal.retryable() && until > Math.max(time.now(), attempt.arrivedAt)) {
             attempt.failedPlans = 0;
