@@ -108,6 +108,11 @@ final class Stocks implements Room {
     }
 
     @Override
+    public long ownUse(int resource) {
+        return stocks[resource].need();
+    }
+
+    @Override
     public long free(int resource) {
         return stocks[resource].free();
     }

@@ -8,6 +8,11 @@ public interface Room {
     /** What all cells hold or are about to. Other cells' shares are seen late. It can be above the capacity. */
     long used(int resource);
 
+    /** This cell's part of what is used, which is always up to date. */
+    default long ownUse(int resource) {
+        return used(resource);
+    }
+
     /** The most that a new placement may take: never negative, and never above capacity less used. */
     long free(int resource);
 

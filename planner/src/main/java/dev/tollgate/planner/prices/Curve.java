@@ -37,6 +37,7 @@ final class Curve {
     private static final double HIGHEST_LEVEL = 300;
 
     final boolean isLink;
+    final Mirror mirror = new Mirror();
     private final Form form;
 
     /** The mean price of the whole resource for one second. It is what is learned. */
@@ -57,13 +58,12 @@ final class Curve {
         form = isLink ? LINK : SITE;
     }
 
-    /** @param blur the share of the resource by which its fill may be wrong, and within which no price may change much */
-    void reshape(double lump, double blur, Scale scale) {
+    void reshape(double lump, Scale scale) {
         double bounded = Math.min(isLink ? LARGEST_LINK_LUMP : LARGEST_SITE_LUMP, Math.max(SMALLEST_LUMP, lump));
         double spread = Math.sqrt(bounded);
-        rentGrowth = 1 / Math.max(spread / form.rentGrowth(), blur);
+        rentGrowth = form.rentGrowth() / spread;
         usualFill = 1 - form.headroom() * spread;
-        wallGrowth = 1 / Math.max(form.wallLumps() * bounded, blur);
+        wallGrowth = 1 / (form.wallLumps() * bounded);
         double dependence = isLink ? NEED_WITHOUT_JOINS + scale.joinShare() : 1;
         wallHeight = form.wallHeight() * scale.value() * dependence * form.wallLumps() * wallGrowth;
     }

@@ -25,6 +25,7 @@ final class Curves {
     /** The usual value for which the levels stand. */
     private double levelsValue;
 
+    private double stalenessS;
     private double experienceS;
     /** Without what was inherited, which does not include the habits. */
     private double ownExperienceS;
@@ -49,8 +50,13 @@ final class Curves {
                 .orElse(0);
     }
 
-    /** Fits the curves to the traffic. */
-    void reshape(Room room, Scale latest, double blur) {
+    /**
+     * Fits the curves to the traffic.
+     *
+     * @param lateS how long the other cells' admissions take to be seen here
+     */
+    void reshape(Room room, Scale latest, double lateS) {
+        stalenessS = lateS;
         scale = latest;
         revalue(scale.value());
         version++;
@@ -58,7 +64,9 @@ final class Curves {
             if (isPriced(resource, room)) {
                 double piece = curves[resource].isLink ? scale.kbps() : scale.millicores();
                 double lump = piece > 0 ? piece / room.capacity(resource) : UNKNOWN_LUMP;
-                curves[resource].reshape(lump, blur, scale);
+                Mirror mirror = curves[resource].mirror;
+                mirror.fit(room.ownUse(resource), room.used(resource), stalenessS / scale.turnoverS() / lump);
+                curves[resource].reshape(lump * (1 + mirror.gain()), scale);
             }
         }
     }
@@ -87,6 +95,7 @@ final class Curves {
         for (int resource = 0; resource < curves.length; resource++) {
             if (isPriced(resource, room) && room.reachable(resource)) {
                 curves[resource].learn(fill(resource, room), step, scale.memoryS());
+                curves[resource].mirror.follow(room.ownUse(resource), elapsedS, stalenessS);
             }
         }
     }
@@ -151,6 +160,12 @@ final class Curves {
 
     double price(int resource, Room room) {
         return isPriced(resource, room) ? curves[resource].price(fill(resource, room), scale.memoryS()) : 0;
+    }
+
+    /** With what the other cells have probably done since their last news. */
+    double likelyFill(int resource, Room room) {
+        double used = (double) room.used(resource) + curves[resource].mirror.unseen(room.ownUse(resource));
+        return Math.max(0, Math.min(1, used / (double) room.capacity(resource)));
     }
 
     static double fill(int resource, Room room) {

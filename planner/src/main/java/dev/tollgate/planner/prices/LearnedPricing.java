@@ -164,10 +164,7 @@ public final class LearnedPricing implements Pricing {
 
     private void reshape(Room room) {
         Bulletin.Report own = report();
-        Scale scale = peers.scale(own, nowS);
-        // The share of a resource that changes hands before this cell hears of it.
-        double unseen = skills.contains(Skill.DAMPING) ? peers.stalenessS(own) / scale.turnoverS() : 0;
-        curves.reshape(room, scale, unseen);
+        curves.reshape(room, peers.scale(own, nowS), skills.contains(Skill.DAMPING) ? peers.stalenessS(own) : 0);
     }
 
     private void recountEndings(Room room) {

@@ -112,7 +112,7 @@ final class LearnedTariff implements Tariff {
                 heights.version = curves.version();
                 heights.used = used;
                 heights.capacity = capacity;
-                heights.fill = empty ? 0 : Curves.fill(resource, room);
+                heights.fill = empty ? 0 : curves.likelyFill(resource, room);
                 heights.rent = curve.rent(heights.fill);
                 heights.wall = curve.wall(heights.fill);
                 for (int i = 0; i < heights.rentUntil.length && !empty; i++) {

@@ -10,6 +10,6 @@ public enum Skill {
     BURSTS,
     /** Makes room ahead of a burst that comes on a schedule. */
     FORESIGHT,
-    /** Flattens the curves when other cells' admissions are seen late. */
+    /** Guesses what other cells have admitted since their last news. */
     DAMPING
 }

@@ -80,6 +80,19 @@ class LearningTest {
     }
 
     @Test
+    void theOthersAreTakenToMoveInStepOnlyWhileTheirNewsIsOld() {
+        Mirror mirror = new Mirror();
+        mirror.fit(100, 400, 50);
+        assertThat(mirror.unseen(110)).isEqualTo(30);
+
+        mirror.follow(110, 60, 1);
+        assertThat(mirror.unseen(110)).isZero();
+
+        mirror.fit(110, 440, 0.5);
+        assertThat(mirror.unseen(200)).isZero();
+    }
+
+    @Test
     void rareDearQueriesAreNotMissedBetweenTwoOfThem() {
         Slump slump = new Slump();
         Random random = new Random(1);
