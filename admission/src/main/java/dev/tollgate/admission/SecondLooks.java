@@ -8,7 +8,7 @@ final class SecondLooks {
     /** It leaves the time to secure a placement within the 2 s that a decision may take. */
     private static final long LONGEST = 750 * Timeline.MILLISECOND;
     /** Each arrival earns this share of a second look. */
-    private static final double SHARE = 0.005;
+    private static final double SHARE = 0.0025;
 
     private static final double FIRST_SAVINGS = 10;
     private static final double MOST_SAVINGS = 50;

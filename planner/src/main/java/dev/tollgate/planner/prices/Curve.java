@@ -15,22 +15,33 @@ final class Curve {
      * @param wallHeight what a lump costs on a full resource, in ordinary queries
      * @param wallTime the share of the memory for which a query must run to pay half of the wall
      * @param feed how strongly the wall raises the level
+     * @param largestLump wider walls would refuse a little less, but keep a quarter of the room idle for it
+     * @param learningMemories how long the level takes to follow the price
+     * @param laterGrowth the share of the rent's growth that applies to the fill to come, which is less certain
+     * @param steadiness how far a long query meets the wall at the fill of the last seconds, not of this instant
      */
     record Form(
-            double rentGrowth, double headroom, double wallLumps, double wallHeight, double wallTime, double feed) {}
+            double rentGrowth,
+            double headroom,
+            double wallLumps,
+            double wallHeight,
+            double wallTime,
+            double feed,
+            double largestLump,
+            double learningMemories,
+            double laterGrowth,
+            double steadiness) {}
 
-    static final Form SITE = new Form(0.5, 0.5, 1.65, 0.95, 0.22, 0.5);
-    static final Form LINK = new Form(0.38, 0.2, 1.1, 0.58, 0.33, 0.7);
+    static final Form SITE = new Form(0.65, 0.46, 1.58, 0.72, 0.18, 0.55, 0.018, 1.25, 0.85, 0.7);
+    static final Form LINK = new Form(0.37, 0.17, 1.35, 0.55, 0.35, 0.58, 0.065, 1.85, 1, 0);
 
     private static final double SMALLEST_LUMP = 4e-4;
-    /** Wider walls would refuse a little less, but keep a quarter of a site idle for it. */
-    private static final double LARGEST_SITE_LUMP = 0.016;
-
-    private static final double LARGEST_LINK_LUMP = 0.1;
     /** How much queries need the links if none has a join. Outputs travel too. */
     private static final double NEED_WITHOUT_JOINS = 0.4;
     /** The fill to come is taken to be at most this far above full. */
     private static final double MOST_OVERFILL = 0.05;
+
+    private static final double RECENT_MEMORIES = 0.04;
 
     private static final double LARGEST_STEP = 0.2;
     /** A resource that stays full for days must not leave a level that takes hours to come down. */
@@ -48,6 +59,8 @@ final class Curve {
     /** See {@link Endings#unusual}, by horizon. */
     final double[] endings = new double[Endings.HORIZONS.length];
 
+    private double recentFill;
+
     double rentGrowth = 1;
     double usualFill = 1;
     double wallGrowth = 1;
@@ -59,7 +72,7 @@ final class Curve {
     }
 
     void reshape(double lump, Scale scale) {
-        double bounded = Math.min(isLink ? LARGEST_LINK_LUMP : LARGEST_SITE_LUMP, Math.max(SMALLEST_LUMP, lump));
+        double bounded = Math.min(form.largestLump(), Math.max(SMALLEST_LUMP, lump));
         double spread = Math.sqrt(bounded);
         rentGrowth = form.rentGrowth() / spread;
         usualFill = 1 - form.headroom() * spread;
@@ -68,8 +81,14 @@ final class Curve {
         wallHeight = form.wallHeight() * scale.value() * dependence * form.wallLumps() * wallGrowth;
     }
 
-    /** Moves the level toward the present price, so that it settles at the mean price: a step of dual ascent. */
-    void learn(double fill, double step, double memoryS) {
+    /**
+     * Moves the level toward the present price, so that it settles at the mean price: a step of dual ascent.
+     *
+     * @param longestS the most that it may take to follow
+     */
+    void learn(double fill, double elapsedS, double memoryS, double longestS) {
+        recentFill += Math.min(1, elapsedS / (RECENT_MEMORIES * memoryS)) * (fill - recentFill);
+        double step = elapsedS / Math.min(form.learningMemories() * memoryS, longestS);
         level += Math.min(LARGEST_STEP, step) * (price(fill, memoryS) - level);
         level = Math.min(level, HIGHEST_LEVEL * wallHeight / memoryS);
     }
@@ -86,7 +105,14 @@ final class Curve {
 
     /** The same over the time to a horizon, by how far the fill will then have been from its mean. */
     double rentUntil(int horizon, double fill) {
-        return Math.exp(rentGrowth * Math.min(1 - usualFill + MOST_OVERFILL, fill - meanFill - endings[horizon]));
+        return Math.exp(form.laterGrowth()
+                * rentGrowth
+                * Math.min(1 - usualFill + MOST_OVERFILL, fill - meanFill - endings[horizon]));
+    }
+
+    /** By what share the wall is higher for a very long query, to which a passing rise or dip matters little. */
+    double steadying(double fill) {
+        return form.steadiness() * Math.expm1(Math.min(1, wallGrowth * (recentFill - fill)));
     }
 
     double wall(double fill) {

@@ -8,13 +8,12 @@ import java.util.Arrays;
 
 /** Every resource's curve. Each cell learns them all from the fills that it sees, and defers to the owner's level. */
 final class Curves {
-    private static final double LEARNING_MEMORIES = 1.6;
     /** A young leader learns faster, so that it has usable levels within a minute. */
     private static final double SHARE_OF_EXPERIENCE = 0.15;
 
     private static final double HABIT_MEMORIES = 2.5;
-    private static final double HABIT_SHARE_OF_EXPERIENCE = 0.08;
-    private static final double DOLLAR_WEIGHT = 0.18;
+    private static final double HABIT_SHARE_OF_EXPERIENCE = 0.2;
+    private static final double DOLLAR_WEIGHT = 0.16;
     private static final double MOST_SHIPPING_SHARE = 0.4;
     private static final double UNKNOWN_LUMP = 0.01;
 
@@ -91,10 +90,10 @@ final class Curves {
         }
         experienceS += elapsedS;
         ownExperienceS += elapsedS;
-        double step = elapsedS / learningS();
+        double longestS = 1 + SHARE_OF_EXPERIENCE * experienceS;
         for (int resource = 0; resource < curves.length; resource++) {
             if (isPriced(resource, room) && room.reachable(resource)) {
-                curves[resource].learn(fill(resource, room), step, scale.memoryS());
+                curves[resource].learn(fill(resource, room), elapsedS, scale.memoryS(), longestS);
                 curves[resource].mirror.follow(room.ownUse(resource), elapsedS, stalenessS);
             }
         }
@@ -170,10 +169,6 @@ final class Curves {
 
     static double fill(int resource, Room room) {
         return Math.min(1, (double) room.used(resource) / room.capacity(resource));
-    }
-
-    private double learningS() {
-        return Math.min(LEARNING_MEMORIES * scale.memoryS(), 1 + SHARE_OF_EXPERIENCE * experienceS);
     }
 
     private boolean isPriced(int resource, Room room) {

@@ -8,7 +8,7 @@ import dev.tollgate.planner.Tariff;
 /** What one query pays under the curves. Each planner has its own, since it remembers their heights between plans. */
 final class LearnedTariff implements Tariff {
     /** A query that runs for this many memories pays half by the present fill, and half by the fill to come. */
-    private static final double SPOT_MEMORIES = 0.25;
+    private static final double SPOT_MEMORIES = 0.4;
     /** Below this fill, what was learned counts for less and less, so that an idle estate refuses nothing. */
     private static final double IN_USE_FILL = 0.2;
 
@@ -26,6 +26,7 @@ final class LearnedTariff implements Tariff {
         double fill;
         double rent;
         double wall;
+        double steadying;
         final double[] rentUntil = new double[Endings.HORIZONS.length];
     }
 
@@ -92,7 +93,8 @@ final class LearnedTariff implements Tariff {
                 // Exactly the idle cost, or a crowd could have an idle estate refuse a query that fits.
                 return wallShare * wallArea(curve, heights, share);
             }
-            double wall = (burst.crowding() + wallShare) * wallArea(curve, heights, share);
+            double wall = (burst.crowding() + wallShare * (1 + wallShare * heights.steadying))
+                    * wallArea(curve, heights, share);
             double later = (1 - beyond) * heights.rentUntil[horizon] + beyond * heights.rentUntil[horizon + 1];
             double rent = curve.level * (spotS * heights.rent + laterS * later) * area(curve.rentGrowth, share);
             double toll = burst.cost(resource, heights.fill, amount, share);
@@ -113,6 +115,7 @@ final class LearnedTariff implements Tariff {
                 heights.used = used;
                 heights.capacity = capacity;
                 heights.fill = empty ? 0 : curves.likelyFill(resource, room);
+                heights.steadying = empty ? 0 : curve.steadying(Curves.fill(resource, room));
                 heights.rent = curve.rent(heights.fill);
                 heights.wall = curve.wall(heights.fill);
                 for (int i = 0; i < heights.rentUntil.length && !empty; i++) {

@@ -25,7 +25,7 @@ record Scale(
     /** A few queries of huge value must not price out all the others: the mean is held near the geometric mean. */
     private static final double MOST_VALUE_SKEW = 10;
 
-    private static final double PULL_OF_LONG_QUERIES = 0.42;
+    private static final double PULL_OF_LONG_QUERIES = 0.35;
     private static final double SHORTEST_S = 0.5;
 
     /** From the means of a {@link Census}. */
