@@ -1,6 +1,7 @@
 package dev.tollgate.server.http;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryRecord;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -55,11 +56,11 @@ public final class Metrics {
         requests.labelValues(path, Integer.toString(status)).inc();
     }
 
-    void countOp(Op.Kind kind, Response response, long nanos) {
+    void countOp(Exchange.Op kind, Response response, long nanos) {
         String op = kind.name().toLowerCase(Locale.ROOT);
         operations.labelValues(op, Integer.toString(response.status())).inc();
         seconds.labelValues(op).observe(nanos / 1e9);
-        if (kind == Op.Kind.SUBMIT && response.status() == 200 && response.body() instanceof QueryRecord record) {
+        if (kind == Exchange.Op.SUBMIT && response.status() == 200 && response.body() instanceof QueryRecord record) {
             if (record.decision() instanceof Decision.Rejection rejection) {
                 decisions.labelValues("reject", rejection.reason()).inc();
             } else {

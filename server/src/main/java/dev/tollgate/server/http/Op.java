@@ -1,8 +1,8 @@
 package dev.tollgate.server.http;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -12,34 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing to do with an ID, as a batch spells it. Single requests are turned into the same form. */
 record Op(
-        Kind op, String id, @Nullable Query query, @Nullable Actual actual) {
-
-    enum Kind {
-        @JsonProperty("submit")
-        SUBMIT,
-        @JsonProperty("get")
-        GET,
-        @JsonProperty("renew")
-        RENEW,
-        @JsonProperty("complete")
-        COMPLETE,
-        @JsonProperty("cancel")
-        CANCEL;
-
-        /** Whether it keeps or frees what is already held, and so must get through an overload. */
-        boolean tendsLease() {
-            return this != SUBMIT && this != GET;
-        }
-    }
+        Exchange.Op op, String id, @Nullable Query query, @Nullable Actual actual) {
 
     Op {
         if (op == null) {
             throw new InvalidInputException("op", "is required. Give submit, get, renew, complete or cancel.");
         }
-        if ((op == Kind.SUBMIT) != (query != null)) {
+        if ((op == Exchange.Op.SUBMIT) != (query != null)) {
             throw new InvalidInputException("query", "goes with the op 'submit'. Give both or neither.");
         }
-        if (actual != null && op != Kind.COMPLETE) {
+        if (actual != null && op != Exchange.Op.COMPLETE) {
             throw new InvalidInputException("actual", "goes with the op 'complete'. Remove it.");
         }
         if (query != null && id != null && !id.equals(query.id())) {
@@ -47,6 +29,11 @@ record Op(
                     "id", "is '" + query.id() + "' in the query, but the request names another. Make them the same.");
         }
         id = query == null ? QueryId.check(id) : query.id();
+    }
+
+    /** Whether it keeps or frees what is already held, and so must get through an overload. */
+    boolean tendsLease() {
+        return op != Exchange.Op.SUBMIT && op != Exchange.Op.GET;
     }
 
     /** Throws a {@link Refusal} if the ID is not the caller's. */

@@ -1,5 +1,11 @@
 package dev.tollgate.server.http;
 
+import static dev.tollgate.model.Exchange.Op.CANCEL;
+import static dev.tollgate.model.Exchange.Op.COMPLETE;
+import static dev.tollgate.model.Exchange.Op.GET;
+import static dev.tollgate.model.Exchange.Op.RENEW;
+import static dev.tollgate.model.Exchange.Op.SUBMIT;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
@@ -38,10 +44,10 @@ final class QueryEndpoints {
     List<Endpoint> endpoints() {
         return List.of(
                 endpoint("PUT", "/v1/queries/{id}", this::submit),
-                endpoint("GET", "/v1/queries/{id}", exchange -> run(exchange, Op.Kind.GET, null, null)),
-                endpoint("POST", "/v1/queries/{id}/renew", exchange -> run(exchange, Op.Kind.RENEW, null, null)),
+                endpoint("GET", "/v1/queries/{id}", exchange -> run(exchange, GET, null, null)),
+                endpoint("POST", "/v1/queries/{id}/renew", exchange -> run(exchange, RENEW, null, null)),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
-                endpoint("POST", "/v1/queries/{id}/cancel", exchange -> run(exchange, Op.Kind.CANCEL, null, null)),
+                endpoint("POST", "/v1/queries/{id}/cancel", exchange -> run(exchange, CANCEL, null, null)),
                 endpoint("POST", "/v1/quote", this::quote),
                 new Endpoint(
                         "POST",
@@ -65,7 +71,7 @@ final class QueryEndpoints {
             counted.accept(refusal.response());
             return;
         }
-        askHome(op.op().tendsLease() ? leaseRoom : queryRoom, op.id(), request, deadline, counted);
+        askHome(op.tendsLease() ? leaseRoom : queryRoom, op.id(), request, deadline, counted);
     }
 
     private void askHome(Semaphore room, String id, Request request, Deadline deadline, Consumer<Response> done) {
@@ -80,14 +86,14 @@ final class QueryEndpoints {
     }
 
     private void submit(Exchange exchange) {
-        run(exchange, Op.Kind.SUBMIT, query(exchange.body(), QueryId.check(exchange.variable())), null);
+        run(exchange, SUBMIT, query(exchange.body(), QueryId.check(exchange.variable())), null);
     }
 
     private void complete(Exchange exchange) {
         boolean empty = new String(exchange.body(), StandardCharsets.UTF_8).isBlank();
         Actual actual =
                 empty ? null : Json.parse(exchange.body(), Completion.class).actual();
-        run(exchange, Op.Kind.COMPLETE, null, actual);
+        run(exchange, COMPLETE, null, actual);
     }
 
     private void quote(Exchange exchange) {
@@ -98,7 +104,7 @@ final class QueryEndpoints {
         askHome(queryRoom, query.id(), request, exchange.deadline(), exchange::respond);
     }
 
-    private void run(Exchange exchange, Op.Kind kind, @Nullable Query query, @Nullable Actual actual) {
+    private void run(Exchange exchange, dev.tollgate.model.Exchange.Op kind, @Nullable Query query, @Nullable Actual actual) {
         run(
                 new Op(kind, exchange.variable(), query, actual),
                 exchange.caller(),
