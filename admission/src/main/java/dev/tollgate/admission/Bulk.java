@@ -19,17 +19,18 @@ final class Bulk {
 
     private long held;
 
-    boolean hasRoomFor(Query query) {
+    /** False if there is no room for it. */
+    boolean tryAdd(Query query) {
         long excess = excess(query);
-        return excess == 0 || held + excess <= (query.maxWaitS() > 0 ? MAX_BYTES_TO_WAIT : MAX_BYTES);
-    }
-
-    void add(Query query) {
-        held += excess(query);
+        boolean fits = excess == 0 || held + excess <= (query.maxWaitS() > 0 ? MAX_BYTES_TO_WAIT : MAX_BYTES);
+        held += fits ? excess : 0;
+        return fits;
     }
 
     void remove(Query query) {
-        held -= excess(query);
+        if (held > 0) {
+            held -= excess(query);
+        }
     }
 
     private static long excess(Query query) {

@@ -33,7 +33,7 @@ final class FrontDesk {
     FrontDesk(Term term, Decisions decisions) {
         this.term = term;
         this.decisions = decisions;
-        pipeline = new Pipeline(term, this::decided, this::shed);
+        pipeline = new Pipeline(term, found -> decided(found.record().id(), found), this::shed);
     }
 
     Pipeline pipeline() {
@@ -91,11 +91,10 @@ final class FrontDesk {
             reply.accept(obstacle);
             return;
         }
-        if (!bulk.hasRoomFor(query)) {
+        if (!bulk.tryAdd(query)) {
             reply.accept(TOO_BULKY);
             return;
         }
-        bulk.add(query);
         Attempt attempt = pipeline.start(query);
         undecided.put(query.id(), attempt);
         join(attempt, query, timeoutMs, reply);
@@ -152,15 +151,15 @@ final class FrontDesk {
     private void ask(Entry entry, String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
         term.proposals().add(entry, reply, outcome -> {
             if (outcome instanceof Outcome.Found found) {
-                decided(found);
+                decided(id, found);
                 return answer.apply(found);
             }
             return undecided.containsKey(id) ? new Answer.Pending(id) : new Answer.Unknown(id);
         });
     }
 
-    private void decided(Outcome.Found found) {
-        Attempt attempt = undecided.remove(found.record().id());
+    private void decided(String id, Outcome.Found found) {
+        Attempt attempt = undecided.remove(id);
         if (attempt != null) {
             bulk.remove(attempt.query);
             pipeline.finish(attempt);

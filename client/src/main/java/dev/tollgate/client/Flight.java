@@ -1,11 +1,9 @@
 package dev.tollgate.client;
 
-import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.parsetools.RecordParser;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -15,10 +13,6 @@ import java.util.function.BiConsumer;
 final class Flight {
     /** What a node gets beyond its own timeout, for the network and its queues. */
     private static final long SLACK_US = 2_000_000;
-
-    private record Result(int index, int status, TokenBuffer body, double retryAfterS) {}
-
-    private record Results(List<Result> results) {}
 
     final long deadlineUs;
     private final Node node;
@@ -55,29 +49,30 @@ final class Flight {
         if (!batch || response.statusCode() != 200) {
             return response.body().map(body -> replyToAll(response, body.getBytes()));
         }
+        BatchReplies results = new BatchReplies(this::reply);
         if (String.valueOf(response.getHeader("Content-Type")).startsWith(Transport.STREAMED)) {
-            response.handler(RecordParser.newDelimited("\n", line -> readLine(line.getBytes())));
+            response.handler(piece -> readLines(results, piece.getBytes()));
             return response.end();
         }
-        return response.body().map(body -> readResults(body.getBytes()));
+        return response.body().map(body -> readWhole(results, body.getBytes()));
     }
 
-    private void readLine(byte[] line) {
+    private void readLines(BatchReplies results, byte[] piece) {
         try {
-            Result result = Json.parseReply(line, Result.class);
             node.heard();
-            reply(result.index(), result);
-        } catch (InvalidInputException notOurs) {
+            results.readLines(piece);
+        } catch (IOException notOurs) {
             abandon(Reply.FOREIGN);
         }
     }
 
-    private Flight readResults(byte[] body) {
-        List<Result> results = Json.parseReply(body, Results.class).results();
-        for (int index = 0; index < results.size(); index++) {
-            reply(index, results.get(index));
+    private Flight readWhole(BatchReplies results, byte[] body) {
+        try {
+            results.readWhole(body);
+            return this;
+        } catch (IOException notOurs) {
+            throw new InvalidInputException("", Reply.FOREIGN);
         }
-        return this;
     }
 
     private Flight replyToAll(HttpClientResponse response, byte[] body) {
@@ -92,13 +87,8 @@ final class Flight {
         return this;
     }
 
-    private void reply(int index, Result result) {
-        Class<?> type = calls.get(index).replyType;
-        reply(index, Reply.read(result.status(), result.body().asParser(), type, result.retryAfterS()));
-    }
-
-    private void reply(int index, Reply reply) {
-        if (!replied.get(index)) {
+    private void reply(Reply reply, int index) {
+        if (index >= 0 && index < calls.size() && !replied.get(index)) {
             replied.set(index);
             replies.accept(calls.get(index), reply);
         }
@@ -106,7 +96,7 @@ final class Flight {
 
     private void replyToRest(Reply reply) {
         for (int index = replied.nextClearBit(0); index < calls.size(); index++) {
-            reply(index, reply);
+            reply(reply, index);
         }
     }
 

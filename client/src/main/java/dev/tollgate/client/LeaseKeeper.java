@@ -5,7 +5,9 @@ import dev.tollgate.model.QueryRecord;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Renews leases, and tells their holders when they cannot be relied on. It runs on the client's event loop. */
 final class LeaseKeeper {
@@ -16,7 +18,7 @@ final class LeaseKeeper {
 
     private final Dispatcher dispatcher;
     private final Alarms alarms;
-    private final Set<Reservation> held = new HashSet<>();
+    private final Set<AtomicReference<@Nullable Reservation>> held = new HashSet<>();
 
     LeaseKeeper(Dispatcher dispatcher, Alarms alarms) {
         this.dispatcher = dispatcher;
@@ -25,26 +27,36 @@ final class LeaseKeeper {
 
     void keep(Reservation reservation) {
         if (reservation.kept()) {
-            held.add(reservation);
+            held.add(reservation.whileKept);
             schedule(reservation);
         }
     }
 
     void close() {
-        Set.copyOf(held).forEach(reservation -> reservation.lose("The client was closed."));
+        Set.copyOf(held).forEach(hold -> ifKept(hold, reservation -> reservation.lose("The client was closed.")));
     }
 
     /** Two thirds of the promise are left for retries. */
     private void schedule(Reservation reservation) {
         long nowUs = ClientClock.micros();
         long gapUs = Math.max(LEAST_GAP_US, (reservation.promisedUntilUs() - nowUs) / 3);
-        alarms.by(Math.min(nowUs + gapUs, reservation.promisedUntilUs()), () -> renew(reservation));
+        AtomicReference<@Nullable Reservation> hold = reservation.whileKept;
+        alarms.by(Math.min(nowUs + gapUs, reservation.promisedUntilUs()), () -> ifKept(hold, this::renew));
+    }
+
+    private void ifKept(AtomicReference<@Nullable Reservation> hold, Consumer<Reservation> action) {
+        Reservation reservation = hold.get();
+        if (reservation == null) {
+            held.remove(hold);
+        } else {
+            action.accept(reservation);
+        }
     }
 
     private void renew(Reservation reservation) {
         if (!reservation.mayRun()) {
             reservation.lose(TOO_LATE);
-            held.remove(reservation);
+            held.remove(reservation.whileKept);
             return;
         }
         long promisedUntilUs = reservation.promisedUntilUs();
@@ -82,7 +94,7 @@ final class LeaseKeeper {
         if (reservation.kept()) {
             schedule(reservation);
         } else {
-            held.remove(reservation);
+            held.remove(reservation.whileKept);
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.tollgate.model.QueryRecord;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
@@ -15,7 +16,9 @@ public final class Reservation implements AutoCloseable {
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private volatile QueryRecord record;
     private volatile long promisedUntilUs;
-    private volatile boolean kept = true;
+
+    /** The client's only hold on it, so that an ended reservation does not stay in memory until its renewal is due. */
+    final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
 
     Reservation(TollgateClient client, QueryRecord record, long askedUs) {
         this.client = client;
@@ -47,7 +50,7 @@ public final class Reservation implements AutoCloseable {
 
     /** How long the work may run if no further renewal succeeds. */
     public Duration remaining() {
-        long leftUs = kept && record.mayRun() ? promisedUntilUs - ClientClock.micros() : 0;
+        long leftUs = kept() ? promisedUntilUs - ClientClock.micros() : 0;
         return Duration.of(Math.max(0, leftUs), ChronoUnit.MICROS);
     }
 
@@ -57,30 +60,30 @@ public final class Reservation implements AutoCloseable {
     }
 
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
-        kept = false;
+        whileKept.set(null);
         return record.mayRun() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
     }
 
     public CompletableFuture<QueryRecord> cancel() {
-        kept = false;
+        whileKept.set(null);
         return record.mayRun() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
     public void abandon() {
-        kept = false;
+        whileKept.set(null);
     }
 
     /** Completes the query, unless it has been ended, abandoned or lost, and waits for the answer. */
     @Override
     public void close() {
-        if (kept) {
+        if (whileKept.get() != null) {
             record = BlockingClient.await(complete(null));
         }
     }
 
     boolean kept() {
-        return kept && record.mayRun();
+        return whileKept.get() != null && record.mayRun();
     }
 
     long promisedUntilUs() {
@@ -97,8 +100,7 @@ public final class Reservation implements AutoCloseable {
     }
 
     void lose(String why) {
-        if (kept) {
-            kept = false;
+        if (whileKept.getAndSet(null) != null) {
             lost.complete(why);
         }
     }

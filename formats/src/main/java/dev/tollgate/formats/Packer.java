@@ -2,8 +2,8 @@ package dev.tollgate.formats;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes values one after another, with no names or types. {@link Unpacker} reads them. */
 final class Packer {
-    private ByteBuffer bytes = ByteBuffer.allocate(384);
+    private static final int SHORT_TEXT = 16;
+
+    private byte[] bytes = new byte[256];
+    private int size;
 
     void count(long value) {
         room(10);
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            bytes.put((byte) (rest | 0x80));
+            bytes[size++] = (byte) (rest | 0x80);
         }
-        bytes.put((byte) rest);
+        bytes[size++] = (byte) rest;
     }
 
     void flag(boolean value) {
@@ -32,10 +35,33 @@ final class Packer {
     }
 
     void text(String value) {
-        byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
-        count(utf8.length);
-        room(utf8.length);
-        bytes.put(utf8);
+        if (!shortAscii(value)) {
+            byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+            count(utf8.length);
+            room(utf8.length);
+            System.arraycopy(utf8, 0, bytes, size, utf8.length);
+            size += utf8.length;
+        }
+    }
+
+    /** Most texts are the names of sites, which this writes without a copy. False if it has written nothing. */
+    private boolean shortAscii(String value) {
+        int length = value.length();
+        if (length > SHORT_TEXT) {
+            return false;
+        }
+        room(1 + length);
+        int allBits = 0;
+        for (int index = 0; index < length; index++) {
+            allBits |= value.charAt(index);
+            bytes[size + 1 + index] = (byte) value.charAt(index);
+        }
+        if (allBits >= 0x80) {
+            return false;
+        }
+        bytes[size] = (byte) length;
+        size += 1 + length;
+        return true;
     }
 
     <T> void list(List<T> values, BiConsumer<Packer, T> each) {
@@ -68,12 +94,12 @@ final class Packer {
     }
 
     void writeTo(JsonGenerator out) throws IOException {
-        out.writeBinary(bytes.array(), 0, bytes.position());
+        out.writeBinary(bytes, 0, size);
     }
 
     private void room(int more) {
-        if (bytes.remaining() < more) {
-            bytes = ByteBuffer.allocate(2 * bytes.capacity() + more).put(bytes.flip());
+        if (bytes.length - size < more) {
+            bytes = Arrays.copyOf(bytes, 2 * bytes.length + more);
         }
     }
 }

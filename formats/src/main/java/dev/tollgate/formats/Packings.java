@@ -80,10 +80,7 @@ final class Packings {
     }
 
     static Placement placement(Unpacker in) {
-        return new Placement(
-                in.list(Packings::part),
-                new Placement.Reserved(in.map(Unpacker::count), in.map(Unpacker::count)),
-                in.number());
+        return new Placement(in.list(Packings::part), new Placement.Reserved(in.amounts(), in.amounts()), in.number());
     }
 
     private static void pack(Packer out, Placement.Part part) {

@@ -1,5 +1,6 @@
 package dev.tollgate.formats;
 
+import dev.tollgate.model.Amounts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,6 +95,15 @@ final class Unpacker {
             values.put(name(), each.apply(this));
         }
         return values;
+    }
+
+    Map<String, Long> amounts() {
+        int size = size();
+        Amounts.Builder amounts = new Amounts.Builder(size);
+        for (int index = 0; index < size; index++) {
+            amounts.add(name(), count());
+        }
+        return amounts.build();
     }
 
     <T> @Nullable T optional(Function<Unpacker, T> present) {

@@ -36,10 +36,15 @@ final class Inbox {
         }
 
         void take(int most, Consumer<T> taker) {
-            T item;
-            for (int taken = 0; taken < most && (item = items.poll()) != null; taken++) {
-                size.decrementAndGet();
-                taker.accept(item);
+            int taken = 0;
+            try {
+                for (T item; taken < most && (item = items.poll()) != null; ) {
+                    taken++;
+                    taker.accept(item);
+                }
+            } finally {
+                // Once, since those who offer would otherwise fight this thread for the counter at every item.
+                size.addAndGet(-taken);
             }
         }
 

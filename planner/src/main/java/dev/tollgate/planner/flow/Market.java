@@ -74,6 +74,11 @@ final class Market {
                 : price + curves[network.budget].price * budgetPerKbps * network.usdPerGb[link];
     }
 
+    /** What a link costs at least, which is known without looking up its price. */
+    double leastLinkPrice(int link) {
+        return billPerKbps * network.usdPerGb[link];
+    }
+
     boolean isReachable(int resource) {
         if (checkedIn[resource] != search) {
             checkedIn[resource] = search;

@@ -3,6 +3,7 @@ package dev.tollgate.planner.flow;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The estate's graph in flat arrays, without the links that carry nothing. */
@@ -21,6 +22,9 @@ final class Network {
     final int[] compute;
     final String[] siteNames;
     final Site.State[] states;
+
+    /** By resource: the names of the sites at its ends. Most routes are one site or one link, and share these. */
+    private final List<List<String>> ends;
 
     Network(Estate estate) {
         this.estate = estate;
@@ -44,10 +48,32 @@ final class Network {
         siteNames = new String[sites];
         states = new Site.State[sites];
         IntStream.range(0, sites).forEach(this::describe);
+        ends = IntStream.range(0, budget).mapToObj(this::endsOf).toList();
     }
 
     boolean isLink(int resource) {
         return resource != budget && from[resource] != to[resource];
+    }
+
+    /** The sites along so many links, or the one site if there are none. */
+    List<String> route(int site, int[] links, int start, int count) {
+        if (count <= 1) {
+            return ends.get(count == 0 ? compute[site] : links[start]);
+        }
+        String[] names = new String[count + 1];
+        names[0] = siteNames[from[links[start]]];
+        for (int hop = 0; hop < count; hop++) {
+            names[hop + 1] = siteNames[to[links[start + hop]]];
+        }
+        return List.of(names);
+    }
+
+    private List<String> endsOf(int resource) {
+        return IntStream.of(from[resource], to[resource])
+                .filter(site -> site != Estate.NONE)
+                .distinct()
+                .mapToObj(site -> siteNames[site])
+                .toList();
     }
 
     private void describe(int site) {

@@ -75,6 +75,22 @@ final class PathTree {
         return rank < settledCount || settleNext() ? settled[rank] : END;
     }
 
+    /** Whether the site of that rank may be nearer than the limit. The bill alone often shows that it is not. */
+    boolean mayBeWithin(int rank, double limit) {
+        if (rank < settledCount || (heapSize > 0 && distance[heap[0]] < limit)) {
+            return true;
+        }
+        if (expandedCount < settledCount) {
+            int site = settled[expandedCount];
+            for (int link : links[site]) {
+                if (place[farEnd[link]] != SETTLED && distance[site] + market.leastLinkPrice(link) < limit) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** The distance, or infinity if there is no route. Past the limit it may be any lower bound that is not below it. */
     double distanceTo(int site, double limit) {
         while (place[site] != SETTLED) {
@@ -121,7 +137,8 @@ final class PathTree {
         effort.spend(8L + 2L * links[site].length);
         for (int link : links[site]) {
             int next = farEnd[link];
-            if (place[next] == SETTLED || (place[next] != UNSEEN && distance[next] <= distance[site])) {
+            if (place[next] == SETTLED
+                    || (place[next] != UNSEEN && distance[next] <= distance[site] + market.leastLinkPrice(link))) {
                 continue;
             }
             if ((allowed == null || allowed.get(next)) && market.isReachable(link) && market.isUp(next)) {

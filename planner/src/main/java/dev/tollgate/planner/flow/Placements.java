@@ -1,13 +1,11 @@
 package dev.tollgate.planner.flow;
 
+import dev.tollgate.model.Amounts;
 import dev.tollgate.model.Placement;
 import dev.tollgate.planner.Room;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Writes a flow that fits in the model's terms. */
 final class Placements {
@@ -22,32 +20,25 @@ final class Placements {
             parts.add(part(network, part.column(), part.share()));
         }
         parts.sort(BY_INPUT_THEN_LARGEST);
-        Map<String, Long> millicores = new LinkedHashMap<>();
-        Map<String, Long> kbps = new LinkedHashMap<>();
-        for (int resource : tally.of(flow).resources()) {
+        int[] resources = tally.of(flow).resources();
+        Amounts.Builder millicores = new Amounts.Builder(resources.length);
+        Amounts.Builder kbps = new Amounts.Builder(resources.length);
+        for (int resource : resources) {
             // An amount that fills a resource can pass it by a rounding error.
             long amount = Math.min(tally.whole(resource), room.free(resource));
             (network.isLink(resource) ? kbps : millicores)
-                    .put(network.estate.resource(resource).name(), amount);
+                    .add(network.estate.resource(resource).name(), amount);
         }
-        return new Placement(
-                Collections.unmodifiableList(parts),
-                new Placement.Reserved(Collections.unmodifiableMap(millicores), Collections.unmodifiableMap(kbps)),
-                tally.usd());
+        return new Placement(List.copyOf(parts), new Placement.Reserved(millicores.build(), kbps.build()), tally.usd());
     }
 
     private static Placement.Part part(Network network, Column column, double share) {
-        String site = network.siteNames[column.site];
-        String[] route = new String[column.routeLinks + 1];
-        for (int hop = 0; hop < column.routeLinks; hop++) {
-            route[hop] = network.siteNames[network.from[column.resources[hop]]];
-        }
-        route[column.routeLinks] = site;
-        String[] resultRoute = new String[column.resultLinks + 1];
-        resultRoute[0] = site;
-        for (int hop = 1; hop <= column.resultLinks; hop++) {
-            resultRoute[hop] = network.siteNames[network.to[column.resources[column.routeLinks + hop]]];
-        }
-        return new Placement.Part(column.input, Math.min(1, share), site, List.of(route), List.of(resultRoute));
+        int resultStart = column.routeLinks + 1;
+        return new Placement.Part(
+                column.input,
+                Math.min(1, share),
+                network.siteNames[column.site],
+                network.route(column.site, column.resources, 0, column.routeLinks),
+                network.route(column.site, column.resources, resultStart, column.resultLinks));
     }
 }

@@ -50,8 +50,10 @@ final class Router {
     int cheapestSite(Task task, boolean favorRoom, double bound) {
         PathTree lead = refreshTrees(task, favorRoom);
         int best = NOWHERE;
-        for (int rank = 0, site; (site = lead.nearest(rank)) != PathTree.END; rank++) {
-            if (leadPrice(task, site) >= bound) {
+        double leadKbps = task.members()[0].kbps();
+        for (int rank = 0; lead.mayBeWithin(rank, bound / leadKbps); rank++) {
+            int site = lead.nearest(rank);
+            if (site == PathTree.END || leadPrice(task, site) >= bound) {
                 break;
             }
             if (task.mayRunAt(site) && market.takesWork(site)) {

@@ -79,7 +79,8 @@ final class EventTables implements AutoCloseable {
         db = own(RocksDB.open(options, folder.toString(), tables, handles));
         index = own(handles.get(0));
         events = own(handles.get(1));
-        unlogged = own(new WriteOptions()).setDisableWAL(true);
+        // The hint finds the place of each event, whose key follows the last, without a search.
+        unlogged = own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     }
 
     /** By default RocksDB unpacks its library into the temporary folder, where a killed process leaves it. */

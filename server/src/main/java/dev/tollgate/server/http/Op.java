@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing to do with an ID, as a batch spells it. Single requests are turned into the same form. */
 record Op(
-        Exchange.Op op, String id, @Nullable Query query, @Nullable Actual actual) {
+        Exchange.Op op,
+        String id,
+        @Nullable Query query,
+        @Nullable Actual actual) {
 
     Op {
         if (op == null) {

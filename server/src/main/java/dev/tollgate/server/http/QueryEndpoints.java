@@ -104,7 +104,8 @@ final class QueryEndpoints {
         askHome(queryRoom, query.id(), request, exchange.deadline(), exchange::respond);
     }
 
-    private void run(Exchange exchange, dev.tollgate.model.Exchange.Op kind, @Nullable Query query, @Nullable Actual actual) {
+    private void run(
+            Exchange exchange, dev.tollgate.model.Exchange.Op kind, @Nullable Query query, @Nullable Actual actual) {
         run(
                 new Op(kind, exchange.variable(), query, actual),
                 exchange.caller(),
