@@ -1,6 +1,7 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Batch;
+import java.util.List;
 
 /** All that a leader does to the world. No call blocks, and none calls back into the leader. */
 public interface Outbox {
@@ -15,4 +16,9 @@ public interface Outbox {
 
     /** To an agent of that site. */
     void sendToSite(String site, Message.Probe probe);
+
+    /** The one call that waits: it returns when all the tasks have run. They only compute, in any order or at once. */
+    default void sideBySide(List<Runnable> tasks) {
+        tasks.forEach(Runnable::run);
+    }
 }

@@ -12,8 +12,11 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.planner.Planner;
 import dev.tollgate.planner.Verdict;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each attempt from its plan, through proofs and loans, to a proposed decision. */
 final class Pipeline implements Booking.Listener {
@@ -39,6 +42,7 @@ final class Pipeline implements Booking.Listener {
     private final ProofOfLife proofs;
     private final Deque<Booking> secured = new ArrayDeque<>();
     private Planner planner;
+    private Drafts drafts;
 
     Pipeline(Term term, Consumer<Outcome.Found> onDecided, Consumer<Attempt> onShed) {
         this.term = term;
@@ -51,6 +55,7 @@ final class Pipeline implements Booking.Listener {
         earmarks = new Earmarks(stocks, time, this);
         proofs = new ProofOfLife(term, this);
         planner = term.pricing().newPlanner();
+        drafts = new Drafts(term, this::valueNow);
     }
 
     ProofOfLife proofs() {
@@ -68,6 +73,7 @@ final class Pipeline implements Booking.Listener {
     void takeUpEstate() {
         term.pricing().amend(stocks.estate());
         planner = term.pricing().newPlanner();
+        drafts = new Drafts(term, this::valueNow);
     }
 
     Attempt start(Query query) {
@@ -87,7 +93,7 @@ final class Pipeline implements Booking.Listener {
     }
 
     Decision quote(Query query) {
-        Verdict verdict = advise(query, valueOf(query));
+        Verdict verdict = advise(query, planner.plan(query, valueOf(query), stocks));
         return verdict instanceof Verdict.Place place ? place.admission() : ((Verdict.Refuse) verdict).rejection();
     }
 
@@ -112,15 +118,10 @@ final class Pipeline implements Booking.Listener {
     }
 
     void planSome() {
-        for (int inputs = 0; inputs < INPUTS_PER_TURN && !term.proposals().backedUp(); ) {
-            Attempt attempt = intake.next();
-            if (attempt == null) {
-                return;
-            }
-            if (!attempt.decided) {
-                inputs += attempt.query.inputs().size() * (attempt.looks == 0 ? 1 : WEIGHT_OF_WOKEN);
-                plan(attempt);
-            }
+        List<Attempt> due = takeDue();
+        drafts.make(due);
+        for (int place = 0; place < due.size(); place++) {
+            plan(due.get(place), drafts.standing(place));
         }
     }
 
@@ -143,21 +144,38 @@ final class Pipeline implements Booking.Listener {
         }
     }
 
-    private void plan(Attempt attempt) {
+    private List<Attempt> takeDue() {
+        List<Attempt> due = new ArrayList<>();
+        for (int inputs = 0; inputs < INPUTS_PER_TURN && !term.proposals().backedUp(); ) {
+            Attempt attempt = intake.next();
+            if (attempt == null) {
+                break;
+            }
+            if (!attempt.decided) {
+                inputs += attempt.query.inputs().size() * (attempt.looks == 0 ? 1 : WEIGHT_OF_WOKEN);
+                due.add(attempt);
+            }
+        }
+        return due;
+    }
+
+    private void plan(Attempt attempt, Drafts.@Nullable Draft draft) {
         if (attempt.deadline == Timeline.NEVER) {
             attempt.deadline = Math.max(attempt.waitsUntil, time.now()) + SECURING_TIME;
         }
         waitingRoom.leave(attempt);
-        Verdict verdict = advise(attempt.query, seniority.value(attempt, time.now()));
+        Verdict verdict = advise(
+                attempt.query,
+                draft != null ? draft.verdict() : planner.plan(attempt.query, valueNow(attempt), stocks));
         if (verdict instanceof Verdict.Place place) {
-            book(attempt, place.admission());
+            Claims drafted = draft == null ? null : draft.claims();
+            book(attempt, place.admission(), drafted != null ? drafted : claimsOf(attempt.query, place.admission()));
         } else {
             waitOrReject(attempt, ((Verdict.Refuse) verdict).rejection());
         }
     }
 
-    private Verdict advise(Query query, double value) {
-        Verdict verdict = planner.plan(query, value, stocks);
+    private Verdict advise(Query query, Verdict verdict) {
         if (verdict instanceof Verdict.Refuse refuse) {
             return new Verdict.Refuse(Refusals.blameSilentOwner(query, refuse.rejection(), stocks));
         }
@@ -168,9 +186,9 @@ final class Pipeline implements Booking.Listener {
     }
 
     /** A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take. */
-    private void book(Attempt attempt, Decision.Admission admission) {
+    private void book(Attempt attempt, Decision.Admission admission, Claims claims) {
         long provenSince = Math.max(attempt.arrivedAt, time.now() + SECURING_TIME - ProofOfLife.MAX_AGE);
-        Booking booking = new Booking(attempt, admission, claimsOf(attempt.query, admission), provenSince);
+        Booking booking = new Booking(attempt, admission, claims, provenSince);
         attempt.booking = booking;
         earmarks.book(booking);
         proofs.require(booking);
@@ -251,6 +269,10 @@ final class Pipeline implements Booking.Listener {
             earmarks.drop(attempt.booking);
             attempt.booking = null;
         }
+    }
+
+    private double valueNow(Attempt attempt) {
+        return seniority.value(attempt, time.now());
     }
 
     private double valueOf(Query query) {

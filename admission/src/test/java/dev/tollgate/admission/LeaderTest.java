@@ -95,6 +95,18 @@ class LeaderTest implements Outbox {
     }
 
     @Test
+    void aQueueThatIsPlannedSideBySideFillsItsFirstSiteExactlyAndThenTheNext() {
+        submit(query("large", 9.99, "ams"));
+        runFor(400);
+        List<List<Answer>> answers = IntStream.range(0, 64)
+                .mapToObj(i -> submit(query("q" + i, 0.001, "ams", "fra")))
+                .toList();
+        runFor(400);
+        assertThat(answers.subList(0, 10)).allMatch(one -> result(one).equals("ams"));
+        assertThat(answers.subList(10, 64)).allMatch(one -> result(one).equals("fra"));
+    }
+
+    @Test
     void anEchoOfAnEarlierProbeIsAGuess() {
         runFor(1);
         health.remove("ams");

@@ -3,6 +3,7 @@ package dev.tollgate.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Lease;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,19 @@ class LeaseTest extends ClientRig {
                 .noneMatch(Reservation::mayRun)
                 .noneMatch(one -> one.lost().isDone());
         assertThat(held).allMatch(one -> one.record().lease().state() == Lease.State.COMPLETED);
+    }
+
+    @Test
+    void anEndedReservationIsNotKeptInMemoryUntilItsRenewal() {
+        TollgateClient client = client();
+        first.script = (op, id) -> FakeNode.held(id, 3600);
+        WeakReference<Reservation> ended =
+                new WeakReference<>(client.blocking().reserve(query("q").withLeaseS(3600)));
+        Reservation kept = client.blocking().reserve(query("other").withLeaseS(3600));
+        ended.get().abandon();
+        System.gc();
+        assertThat(ended.get()).isNull();
+        assertThat(kept.mayRun()).isTrue();
     }
 
     @Test

@@ -28,7 +28,10 @@ class PackingsTest {
                 new Placement.Reserved(amounts, Map.of()),
                 number / 3);
 
-        assertThat(Binary.decode(Binary.encode(placement), Placement.class)).isEqualTo(placement);
+        Placement read = Binary.decode(Binary.encode(placement), Placement.class);
+        assertThat(read).isEqualTo(placement).hasSameHashCodeAs(placement);
+        assertThat(placement).isEqualTo(read);
+        assertThat(Json.text(read)).isEqualTo(Json.text(placement));
     }
 
     @Property(seed = "3", tries = 300)

@@ -26,8 +26,11 @@ final class LeaderThread implements AutoCloseable {
     private static final long MAX_SLEEP_MICROS = 100_000;
     private static final long REOPEN_PAUSE_MICROS = 20_000;
 
-    /** Small enough that one turn keeps renewals, releases and commits waiting for only a few milliseconds. */
-    private static final int QUERIES_PER_TURN = 256;
+    /**
+     * Several times what a turn plans, so that a queue forms where the leader sees it, and no query waits here only to
+     * be refused. Yet a turn keeps renewals, releases and commits waiting for only a few milliseconds.
+     */
+    private static final int QUERIES_PER_TURN = 1024;
 
     private static final int OTHERS_PER_TURN = 2048;
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * A history in RocksDB. A thread of its own encodes and writes, and until it has, look-ups find the decision on the
+ * A history in RocksDB. One thread of its own encodes and another writes, and until then look-ups find the decision on the
  * heap. Only checkpoints of it are durable. One thread appends, and any may read.
  */
 public final class DiskHistory implements History, AutoCloseable {
@@ -38,6 +38,7 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private final EventTables tables;
     private final Consumer<Throwable> onFault;
+    private final ExecutorService encoder = Executors.newSingleThreadExecutor(Threads.named("history-encoder"));
     private final ExecutorService writer = Executors.newSingleThreadExecutor(Threads.named("history-writer"));
     private final Semaphore room = new Semaphore(MAX_UNWRITTEN_EVENTS);
     private final Map<String, Decided> unwrittenDecisions = new ConcurrentHashMap<>();
@@ -85,11 +86,14 @@ public final class DiskHistory implements History, AutoCloseable {
         page = new ArrayList<>();
         int permits = Math.min(full.size(), MAX_UNWRITTEN_EVENTS);
         room.acquireUninterruptibly(permits);
-        CompletableFuture<?> unused = inTurn(open -> write(full)).whenComplete((done, fault) -> room.release(permits));
+        CompletableFuture<List<byte[]>> encoded =
+                CompletableFuture.supplyAsync(() -> EventTables.encode(full), encoder);
+        CompletableFuture<?> unused =
+                inTurn(open -> write(full, encoded.join())).whenComplete((done, fault) -> room.release(permits));
     }
 
-    private List<Event> write(List<Event> events) throws RocksDBException {
-        tables.write(events);
+    private List<Event> write(List<Event> events, List<byte[]> encoded) throws RocksDBException {
+        tables.write(events, encoded);
         for (Event event : events) {
             if (event instanceof Event.Admit admit) {
                 unwrittenDecisions.remove(admit.id());
@@ -171,6 +175,7 @@ public final class DiskHistory implements History, AutoCloseable {
     @Override
     public void close() {
         usable = false;
+        encoder.shutdown();
         writer.shutdown();
         closing.writeLock().lock();
         try {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -128,9 +127,13 @@ final class EventTables implements AutoCloseable {
         return resource;
     }
 
-    void write(List<Event> page) throws RocksDBException {
+    static List<byte[]> encode(List<Event> page) {
+        return page.stream().map(Binary::encode).toList();
+    }
+
+    void write(List<Event> page, List<byte[]> encodedPage) throws RocksDBException {
         try (WriteBatch batch = new WriteBatch()) {
-            Iterator<byte[]> encoded = inBulk(page).map(Binary::encode).toList().iterator();
+            Iterator<byte[]> encoded = encodedPage.iterator();
             for (Event event : page) {
                 byte[] seq = key(event.seq());
                 batch.put(events, seq, encoded.next());
@@ -176,11 +179,9 @@ final class EventTables implements AutoCloseable {
             }
             cursor.status();
         }
-        return inBulk(page).map(bytes -> Binary.decode(bytes, Event.class)).toList();
-    }
-
-    private static <T> Stream<T> inBulk(List<T> values) {
-        return values.size() > MOST_FOR_ONE_THREAD ? values.parallelStream() : values.stream();
+        return (page.size() > MOST_FOR_ONE_THREAD ? page.parallelStream() : page.stream())
+                .map(bytes -> Binary.decode(bytes, Event.class))
+                .toList();
     }
 
     /** Flushes, and links every table file into a new folder. */
