@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class Audit implements AutoCloseable {
     private final Entitlements entitlements = new Entitlements();
     private final Map<String, String> clockOfClient = new HashMap<>();
     private final @Nullable Duration skew;
-    private long exchanges;
+    private final LongAdder exchanges = new LongAdder();
     private long decisions;
     private long admissions;
     private long expired;
@@ -58,11 +59,8 @@ public final class Audit implements AutoCloseable {
         long slackUs = skew == null ? 0 : skew.toNanos() / 1000;
         clockOfClient.put(client, clock);
         return exchange -> {
-            Fact.Seen seen = Fact.Seen.of(clock, slackUs, exchange);
-            synchronized (facts) {
-                exchanges++;
-                facts.add(seen.id(), seen);
-            }
+            exchanges.increment();
+            facts.add(exchange.id(), Fact.Seen.of(clock, slackUs, exchange));
         };
     }
 
@@ -90,7 +88,7 @@ public final class Audit implements AutoCloseable {
         entitlements.check(histories.highestCapacities(), findings);
         return findings.report(
                 new AuditReport.Checked(
-                        exchanges,
+                        exchanges.sum(),
                         histories.events(),
                         decisions,
                         admissions,

@@ -17,20 +17,20 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Groups more values than fit in memory: equal keys share a bucket, and buckets overflow into temporary files. */
+/** Groups more values than fit in memory: equal keys share a bucket, and buckets overflow into temporary files. Any
+ * threads may add at once. Reading comes after all adding. */
 final class Buckets<T> implements AutoCloseable {
     static final int COUNT = 509;
-    private static final int MOST_IN_MEMORY = 100_000;
+    private static final int MOST_IN_A_BUCKETS_MEMORY = 250;
 
     private static final class Bucket<T> {
         final List<Integer> storedChunkSizes = new ArrayList<>();
-        List<T> recent = new ArrayList<>();
+        final List<T> recent = new ArrayList<>();
     }
 
     private final IntFunction<T[]> newArray;
     private final List<Bucket<T>> buckets = new ArrayList<>();
     private @Nullable Path folder;
-    private int inMemory;
 
     Buckets(IntFunction<T[]> newArray) {
         this.newArray = newArray;
@@ -40,12 +40,12 @@ final class Buckets<T> implements AutoCloseable {
     }
 
     void add(Object key, T value) {
-        buckets.get(Math.floorMod(key.hashCode(), COUNT)).recent.add(value);
-        if (++inMemory == MOST_IN_MEMORY) {
-            try {
-                overflow();
-            } catch (IOException fault) {
-                throw new UncheckedIOException(fault);
+        int index = Math.floorMod(key.hashCode(), COUNT);
+        Bucket<T> bucket = buckets.get(index);
+        synchronized (bucket) {
+            bucket.recent.add(value);
+            if (bucket.recent.size() == MOST_IN_A_BUCKETS_MEMORY) {
+                overflow(bucket, index);
             }
         }
     }
@@ -78,7 +78,19 @@ final class Buckets<T> implements AutoCloseable {
         }
     }
 
-    private void overflow() throws IOException {
+    private void overflow(Bucket<T> bucket, int index) {
+        try {
+            makeFolder();
+            byte[] chunk = Binary.encode(bucket.recent.toArray(newArray));
+            Files.write(fileOf(index), chunk, CREATE, APPEND);
+            bucket.storedChunkSizes.add(chunk.length);
+            bucket.recent.clear();
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    private synchronized void makeFolder() throws IOException {
         if (folder == null) {
             folder = Files.createTempDirectory("tollgate-audit");
             folder.toFile().deleteOnExit();
@@ -86,16 +98,6 @@ final class Buckets<T> implements AutoCloseable {
                 fileOf(index).toFile().deleteOnExit();
             }
         }
-        for (int index = 0; index < COUNT; index++) {
-            Bucket<T> bucket = buckets.get(index);
-            if (!bucket.recent.isEmpty()) {
-                byte[] chunk = Binary.encode(bucket.recent.toArray(newArray));
-                Files.write(fileOf(index), chunk, CREATE, APPEND);
-                bucket.storedChunkSizes.add(chunk.length);
-                bucket.recent = new ArrayList<>();
-            }
-        }
-        inMemory = 0;
     }
 
     private Path fileOf(int index) {
