@@ -11,6 +11,7 @@ import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -28,14 +29,8 @@ final class ConfigureCommand implements Callable<Integer> {
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "Keep it: it holds the secrets.")
     private Path out;
 
-    @Option(names = "--cells", paramLabel = "N", description = "Raft groups. Default: one for each region.")
-    private @Nullable Integer cells;
-
-    @Option(names = "--replicas", paramLabel = "3|5", description = "Replicas in each cell. Default: 3.")
-    private @Nullable Integer replicas;
-
-    @Option(names = "--workers", paramLabel = "N", description = "Workers in all, spread over the sites. Default: 0.")
-    private @Nullable Integer workers;
+    @Mixin
+    private final ClusterShape shape = new ClusterShape();
 
     @Option(names = "--port", paramLabel = "P", description = "The first port on each host. Default: 7400.")
     private @Nullable Integer port;
@@ -50,8 +45,8 @@ final class ConfigureCommand implements Callable<Integer> {
                 new Kit.Order(
                         Documents.read(topology, Topology.class),
                         Documents.read(hosts, Hosts.class),
-                        new Founding(cells, replicas),
-                        workers,
+                        new Founding(shape.cells, shape.replicas),
+                        shape.workers,
                         port,
                         dataDir));
         changes.toStop().forEach(seat -> System.out.println("stop  " + seat.host() + " " + seat.name()));

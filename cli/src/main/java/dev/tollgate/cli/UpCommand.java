@@ -31,20 +31,14 @@ final class UpCommand implements Callable<Integer> {
     @Mixin
     private final ClusterDir dir = new ClusterDir();
 
-    @Option(names = "--cells", paramLabel = "N", description = "Raft groups. Default: one for each region.")
-    private @Nullable Integer cells;
-
-    @Option(names = "--replicas", paramLabel = "3|5", description = "Replicas in each cell. Default: 3.")
-    private @Nullable Integer replicas;
+    @Mixin
+    private final ClusterShape shape = new ClusterShape();
 
     @Option(names = "--agents", paramLabel = "N", description = "Agents at each site. Default: 1.")
     private @Nullable Integer agents;
 
     @Option(names = "--wan", paramLabel = "on|off", description = "Emulate the links between sites. Default: on.")
     private @Nullable Switch wan;
-
-    @Option(names = "--workers", paramLabel = "N", description = "Workers in all, spread over the sites. Default: 0.")
-    private @Nullable Integer workers;
 
     @Option(names = "--scale", paramLabel = "K", description = "One byte between workers stands for K. Default: 1000.")
     private @Nullable Double scale;
@@ -76,10 +70,10 @@ final class UpCommand implements Callable<Integer> {
 
         return new Options(
                 topology == null ? null : Documents.read(topology, Topology.class),
-                cells,
-                replicas,
+                shape.cells,
+                shape.replicas,
                 agents,
-                workers,
+                shape.workers,
                 scale,
                 wan == null ? null : wan == Switch.ON,
                 basePort);

@@ -1,0 +1,19 @@
+package dev.tollgate.cli;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How many cells, replicas and workers a cluster has. Null keeps what it has, or takes the default in a new one. */
+final class ClusterShape {
+    @Option(names = "--cells", paramLabel = "N", description = "Raft groups. Default: one for each region.")
+    @Nullable
+    Integer cells;
+
+    @Option(names = "--replicas", paramLabel = "3|5", description = "Replicas in each cell. Default: 3.")
+    @Nullable
+    Integer replicas;
+
+    @Option(names = "--workers", paramLabel = "N", description = "Workers in all, spread over the sites. Default: 0.")
+    @Nullable
+    Integer workers;
+}
