@@ -8,7 +8,7 @@ import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Decision;
 import dev.tollgate.planner.Policy;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.Consumer;
 
 /**
@@ -32,6 +32,7 @@ public final class Leader {
     private final BackOffice backOffice;
     private final LeaseClock leaseClock;
     private final Notebook notebook;
+    private final BitSet unsettled = new BitSet();
     private boolean reclaiming;
 
     /**
@@ -118,11 +119,8 @@ public final class Leader {
         reviewChanges();
         pipeline.proposeSecured();
         pipeline.planSome();
-        // Loans are settled after planning, so that a query whose loan fell short can use the part that came.
-        for (Stock stock : stocks.takeChanged()) {
-            pipeline.review(stock);
-            exchange.settle(stock);
-        }
+        reviewChanges();
+        settleLoans();
         term.proposals().flushIfDue(wallMs);
         pipeline.proofs().sendIfDue();
         long next = Math.min(exchange.sendDue(), Math.min(time.nextDue(), pipeline.nextDue()));
@@ -147,12 +145,23 @@ public final class Leader {
         frontDesk.resign();
     }
 
+    /** A review may drop a booking, and so change further stocks. */
     private void reviewChanges() {
-        List<Stock> changed = stocks.changed();
-        for (int i = 0; i < changed.size(); i++) {
-            exchange.recount(changed.get(i));
-            pipeline.review(changed.get(i));
+        while (!stocks.changed().isEmpty()) {
+            for (Stock stock : stocks.takeChanged()) {
+                exchange.recount(stock);
+                pipeline.review(stock);
+                unsettled.set(stock.index);
+            }
         }
+    }
+
+    /** It comes after planning, so that a query whose loan fell short can use the part that came. */
+    private void settleLoans() {
+        for (int resource = unsettled.nextSetBit(0); resource >= 0; resource = unsettled.nextSetBit(resource + 1)) {
+            exchange.settle(stocks.get(resource));
+        }
+        unsettled.clear();
     }
 
     private void sweep() {
