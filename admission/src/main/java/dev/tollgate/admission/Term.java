@@ -18,14 +18,26 @@ record Term(
     static Term open(Applied opening, String node, Policy policy, Outbox outbox, long now) {
         Books books = opening.books();
         Timeline time = new Timeline(now);
+        Stocks stocks = new Stocks(books);
+        keepFloats(stocks, now);
         return new Term(
                 node,
                 opening.epoch(),
                 time,
-                new Stocks(books),
+                stocks,
                 new Proposals(opening.epoch(), time, outbox),
                 new Patience(books, time),
                 policy.start(books.estate(), books.cell()),
                 outbox);
+    }
+
+    /** The last leader had use for what it borrowed. Handing that back would make the election's backlog borrow it anew. */
+    private static void keepFloats(Stocks stocks, long now) {
+        for (int resource = 0; resource < stocks.count(); resource++) {
+            Stock stock = stocks.get(resource);
+            if (!stock.owned && stock.onLoan > 0) {
+                stock.lastBookedAt = now;
+            }
+        }
     }
 }

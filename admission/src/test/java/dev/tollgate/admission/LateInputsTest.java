@@ -29,7 +29,7 @@ class LateInputsTest implements Outbox {
 
     private final MemoryHistory history = new MemoryHistory();
     private final Ledger ledger = new Ledger(Snapshot.founding(FIRST, 1), history);
-    private final Leader leader =
+    private Leader leader =
             new Leader(ledger.apply(Batch.opening(1, 0)), "leader", history, FirstCopyPricing.POLICY, this, 0);
     private final Deque<Batch> log = new ArrayDeque<>();
     private final List<Entry> proposed = new ArrayList<>();
@@ -89,6 +89,20 @@ class LateInputsTest implements Outbox {
         echo("s0", 0);
         settle();
         assertThat(proposed).noneMatch(Entry.Admit.class::isInstance);
+    }
+
+    @Test
+    void aNewLeaderKeepsTheFloatsOfTheLast() {
+        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+        pass(1000);
+        hear(0, 5000, 0, null, List.of());
+        settle();
+
+        leader = new Leader(ledger.apply(Batch.opening(2, 0)), "heir", history, FirstCopyPricing.POLICY, this, now);
+        hear(0, 5000, 0, null, List.of());
+        settle();
+
+        assertThat(ledger.books().loans().outstanding(0, 1)).isEqualTo(5000);
     }
 
     @Test
