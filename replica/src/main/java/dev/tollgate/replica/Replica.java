@@ -13,6 +13,7 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.node.Monotonic;
 import dev.tollgate.node.NodeConfig;
 import dev.tollgate.planner.Policy;
 import dev.tollgate.replica.raft.Consensus;
@@ -48,6 +49,7 @@ public final class Replica implements AutoCloseable {
 
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final AtomicReference<IOException> failure = new AtomicReference<>();
+    private final Unrest unrest = new Unrest();
     private final Cell cell;
     private final DataFolder data;
     private final Closeable claim;
@@ -112,6 +114,9 @@ public final class Replica implements AutoCloseable {
     }
 
     public void receive(Message message) {
+        if (message instanceof Message.News news) {
+            unrest.heard(news.cell(), Monotonic.millis());
+        }
         leaderThread.receive(message);
     }
 
@@ -218,6 +223,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public void leadChanged() {
             leaderThread.wake();
+        }
+
+        @Override
+        public boolean estateIsCalm() {
+            return unrest.calm(Monotonic.millis());
         }
 
         @Override

@@ -9,15 +9,19 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,6 +101,36 @@ class ReplicationTest {
                 return answer.isDone();
             });
             assertThat(answer.join()).isInstanceOf(Answer.Unavailable.class);
+        }
+    }
+
+    @Test
+    void aSilentLeaderIsReplacedWithoutWaitingForRatisToLook() throws IOException {
+        Tuning sleepy = new Tuning(32 << 20, 6, Duration.ofHours(1), 16 << 20, Duration.ofDays(1));
+        try (TestCell cell = new TestCell(root, 3, sleepy, 0).startAll()) {
+            List<Decision> decisions = cell.admit("a", 10);
+            cell.awaitAgreement();
+            // The followers' first timers, which are short, run out.
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+
+            cell.stop(cell.leader());
+
+            cell.assertKeeps(decisions);
+        }
+    }
+
+    @Test
+    void aFollowerThatAloneLosesTouchOpensNoTerm() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.awaitAgreement();
+            int follower = (cell.leader() + 1) % 3;
+            cell.setCut(follower, true);
+            Path termAndVote = DataFolder.existing(cell.folder(follower)).log().resolve("raft-meta");
+            String before = Files.readString(termAndVote);
+
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(9));
+
+            assertThat(termAndVote).hasContent(before);
         }
     }
 

@@ -38,8 +38,7 @@ final class Candidacy {
     /** Whether to refuse a rival's pre-vote. If two candidates both went on, they would split the vote. */
     synchronized boolean insistAgainst(String rival) {
         long now = System.nanoTime();
-        boolean outranks = members.self().equals(members.preferred())
-                || (!rival.equals(members.preferred()) && members.self().compareTo(rival) < 0);
+        boolean outranks = members.outranks(members.self(), rival);
         if (!outranks || now - stoodAtNanos > CROSSING_NANOS || now - insistedAtNanos < INSIST_PAUSE_NANOS) {
             return false;
         }

@@ -52,8 +52,17 @@ public final class Consensus implements AutoCloseable {
 
         void leadChanged();
 
+        /** False while another cell changes its leader, which is a bad moment for this one to do so by choice. */
+        boolean estateIsCalm();
+
         /** The replica cannot go on, and must be closed. */
         void failed(Throwable cause);
+    }
+
+    /** Work that is done again and again, and may wait for another replica. */
+    private interface Chore {
+        /** Returns the milliseconds until the next step. */
+        long step() throws IOException;
     }
 
     private final Candidacy candidacy;
@@ -63,14 +72,14 @@ public final class Consensus implements AutoCloseable {
     private final Abdication abdication = new Abdication(log);
     private final ClientId proposerId = ClientId.randomId();
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
-    private final ScheduledExecutorService watcher =
-            Executors.newSingleThreadScheduledExecutor(Threads.named("raft-watcher"));
+    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(2, Threads.named("raft-watcher"));
     private final @Nullable Tls tls;
     private final Addresses addresses;
     private final LedgerMachine machine;
     private final RaftServer server;
     private final Survey survey;
     private final Handover handover;
+    private final Vigil vigil;
     private volatile boolean closed;
     private long calls;
 
@@ -105,33 +114,37 @@ public final class Consensus implements AutoCloseable {
         Dialler dialler = (Dialler) server.getServerRpc();
         survey = new Survey(members.others(), rule, log, dialler, data);
         handover = new Handover(members.preferred(), tuning.probation(), log, dialler);
+        vigil = new Vigil(members, rule, log, dialler);
     }
 
     public void start() throws IOException {
         server.start();
-        watcher.execute(this::watch);
+        watcher.execute(() -> repeat(this::watch));
+        watcher.execute(() -> repeat(vigil::step));
     }
 
-    private void watch() {
+    private void repeat(Chore chore) {
         try {
-            if (!log.division().getInfo().isAlive()) {
-                throw new IOException("Ratis has shut down. The log above gives its reason.");
-            }
-            boolean caughtUp = rule.caughtUp();
-            if (caughtUp) {
-                abdication.step();
-                handover.step();
-            } else {
-                survey.step();
-                candidacy.stillBehind();
-            }
-            Future<?> unused =
-                    watcher.schedule(this::watch, caughtUp ? WATCH_PAUSE_MS : SURVEY_PAUSE_MS, TimeUnit.MILLISECONDS);
+            Future<?> unused = watcher.schedule(() -> repeat(chore), chore.step(), TimeUnit.MILLISECONDS);
         } catch (IOException | RuntimeException fault) {
             if (!closed) {
                 listener.failed(fault);
             }
         }
+    }
+
+    private long watch() throws IOException {
+        if (!log.division().getInfo().isAlive()) {
+            throw new IOException("Ratis has shut down. The log above gives its reason.");
+        }
+        if (rule.caughtUp()) {
+            abdication.step();
+            handover.step(listener.estateIsCalm());
+            return WATCH_PAUSE_MS;
+        }
+        survey.step();
+        candidacy.stillBehind();
+        return SURVEY_PAUSE_MS;
     }
 
     /** Returns at once. The batch comes back to the listener as applied, or its epoch as lost. */

@@ -77,7 +77,6 @@ final class Gate implements InvocationHandler {
 
     private boolean outrun(RequestVoteRequestProto request, Position candidateLast) {
         return request.getPreVote()
-                && log.division().getInfo().isCandidate()
                 && log.last().reaches(candidateLast)
                 && candidacy.insistAgainst(
                         request.getServerRequest().getRequestorId().toStringUtf8());

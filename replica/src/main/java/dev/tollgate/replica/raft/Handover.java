@@ -34,11 +34,12 @@ final class Handover {
         this.dialler = dialler;
     }
 
-    void step() throws IOException {
+    /** In unrest it waits up to as long again, so that clients do not meet two changes of leader at once. */
+    void step(boolean calm) throws IOException {
         RaftServer.Division division = log.division();
         if (!division.getInfo().isLeaderReady() || division.getId().toString().equals(preferred) || !keepsUp()) {
             steadySinceNanos = System.nanoTime();
-        } else if (System.nanoTime() - steadySinceNanos >= probation.toNanos()) {
+        } else if (System.nanoTime() - steadySinceNanos >= (calm ? 1 : 2) * probation.toNanos()) {
             steadySinceNanos = System.nanoTime();
             LOG.info("Handing the lead back to {}.", preferred);
             RaftGroupMemberId self = division.getMemberId();

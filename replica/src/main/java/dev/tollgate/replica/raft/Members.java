@@ -47,6 +47,17 @@ public record Members(String self, Map<String, String> addresses, String preferr
         return List.copyOf(addresses.keySet());
     }
 
+    /** How many others come before this replica as the leader's successor: the preferred one, and then by name. */
+    long rankAfter(String leader) {
+        return addresses.keySet().stream()
+                .filter(other -> !other.equals(leader) && outranks(other, self))
+                .count();
+    }
+
+    boolean outranks(String one, String other) {
+        return one.equals(preferred) || (!other.equals(preferred) && one.compareTo(other) < 0);
+    }
+
     List<RaftPeer> peers() {
         return Stream.concat(Stream.of(self), addresses.keySet().stream())
                 .sorted()

@@ -18,10 +18,10 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Ratis's settings. journal/replication.md gives the reasons at length. */
 final class Settings {
-    /** A follower may notice a silence only after two timeouts, and an election then takes four round trips. */
-    private static final TimeDuration ELECTION_MIN = millis(1000);
+    /** A follower votes for no other until its leader has been silent for this long. */
+    static final long ELECTION_MIN_MS = 1000;
 
-    private static final TimeDuration ELECTION_MAX = millis(1600);
+    static final long ELECTION_MAX_MS = 1600;
     static final int MAX_ENTRY_BYTES = 2 * Proposal.MAX_BYTES;
 
     static {
@@ -34,7 +34,7 @@ final class Settings {
     static RaftProperties of(DataFolder data, String listen, Tuning tuning) {
         RaftProperties properties = new RaftProperties();
         network(properties, NetUtils.createSocketAddr(listen));
-        elections(properties);
+        elections(properties, tuning);
         log(properties, data, tuning);
         return properties;
     }
@@ -69,9 +69,11 @@ final class Settings {
         GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(properties, millis(250));
     }
 
-    private static void elections(RaftProperties properties) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ELECTION_MIN);
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ELECTION_MAX);
+    private static void elections(RaftProperties properties, Tuning tuning) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_MIN_MS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(
+                properties, millis(tuning.longestElectionTimeout().toMillis()));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(ELECTION_MAX_MS));
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
         // By default a process that was paused for a minute shuts down.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));

@@ -5,6 +5,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -24,12 +25,26 @@ final class Votes {
         return request(from, to, SURVEY_TERM).toBuilder().setPreVote(true).build();
     }
 
+    static RequestVoteRequestProto preVote(RaftGroupMemberId from, String to, long term, Position last) {
+        return request(from, to, term).toBuilder()
+                .setPreVote(true)
+                .setCandidateLastEntry(termIndex(last).toProto())
+                .build();
+    }
+
+    /** What a leader sends to the replica that should stand at once. */
+    static StartLeaderElectionRequestProto takeOver(RaftPeerId leader, RaftGroupMemberId heir, Position last) {
+        return StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(header(
+                        RaftGroupMemberId.valueOf(leader, heir.getGroupId()),
+                        heir.getPeerId().toString()))
+                .setLeaderLastEntry(termIndex(last).toProto())
+                .build();
+    }
+
     static RequestVoteRequestProto request(RaftGroupMemberId from, String to, long term) {
         return RequestVoteRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(from.getPeerId().toByteString())
-                        .setReplyId(RaftPeerId.valueOf(to).toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(from.getGroupId())))
+                .setServerRequest(header(from, to))
                 .setCandidateTerm(term)
                 .build();
     }
@@ -72,6 +87,13 @@ final class Votes {
 
     static TermIndex termIndex(Position position) {
         return TermIndex.valueOf(position.term(), position.index());
+    }
+
+    private static RaftRpcRequestProto.Builder header(RaftGroupMemberId from, String to) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(from.getPeerId().toByteString())
+                .setReplyId(RaftPeerId.valueOf(to).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(from.getGroupId()));
     }
 
     private static RaftRpcReplyProto.Builder header(RequestVoteRequestProto request) {
