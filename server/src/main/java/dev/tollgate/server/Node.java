@@ -86,6 +86,9 @@ public final class Node implements AutoCloseable {
         switchboard.start();
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
+        if (replica != null) {
+            new Standby(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
+        }
         file.follow(changed -> {
             switchboard.usePeers(new Peers(changed));
             if (replica != null) {

@@ -148,8 +148,18 @@ class RoutingTest {
                 Json.parseReply("{\"@type\": \"News\"}".getBytes(StandardCharsets.UTF_8), Message.News.class);
         for (int sent = 0; sent < 3; sent++) {
             sender.network.sendToCell(0, news);
-            assertThat(second.messages.poll(20, TimeUnit.SECONDS)).isInstanceOf(Message.News.class);
+            await(() -> second.messages.take() instanceof Message.News);
         }
+    }
+
+    @Test
+    void aFollowerAndAnAgentAreConnectedBeforeEitherNeedsTheOther() throws Exception {
+        assertThat(second.messages.take())
+                .isInstanceOfSatisfying(
+                        Message.Echo.class, echo -> assertThat(echo.epoch()).isNegative());
+
+        // The echo's connection, and the one for requests.
+        await(() -> agent.get("/metrics").text().contains("tollgate_mesh_connections 2"));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class CellRoute {
 
     private static final long SEARCH_EVERY_MS = 100;
 
+    /** Asking in good times too keeps a connection open to whichever replica leads next. */
+    private static final long KEEP_IN_TOUCH_MS = 10_000;
+
     final Throttle throttle = new Throttle();
 
     private final int cell;
@@ -43,6 +47,10 @@ final class CellRoute {
 
     private volatile @Nullable String leader;
     private volatile long searchedAtMs = -SEARCH_EVERY_MS;
+
+    /** Random, so that nodes that start together do not all dial at once. */
+    private long inTouchUntilMs =
+            Monotonic.millis() + ThreadLocalRandom.current().nextLong(KEEP_IN_TOUCH_MS);
 
     CellRoute(int cell, String cellName, @Nullable String likelyLeader, Replicas replicas) {
         this.cell = cell;
@@ -120,6 +128,9 @@ final class CellRoute {
         }
         awaited.forEach(Connection::keepWatching);
         if (!calls.isEmpty() && (leader == null || awaited.stream().anyMatch(Connection::doubtful))) {
+            search();
+        } else if (Monotonic.millis() >= inTouchUntilMs) {
+            inTouchUntilMs = Monotonic.millis() + KEEP_IN_TOUCH_MS;
             search();
         }
     }
