@@ -3,6 +3,7 @@ package dev.tollgate.cli;
 import dev.tollgate.node.ConfigFile;
 import dev.tollgate.node.NodeConfig;
 import dev.tollgate.planner.Policies;
+import dev.tollgate.planner.Policy;
 import dev.tollgate.server.DurableReplica;
 import dev.tollgate.server.Node;
 import dev.tollgate.worker.Worker;
@@ -23,16 +24,25 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--policy", paramLabel = "NAME", description = "How a replica prices and places queries.")
     String policy = Policies.DEFAULT;
 
+    @Option(names = "--no-rehearsal", description = "Spends no processor time on compiling code ahead of its use.")
+    boolean noRehearsal;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.node.Connection", "info");
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.worker", "info");
-        if (ConfigFile.read(config).role() == NodeConfig.Role.WORKER) {
+        NodeConfig.Role role = ConfigFile.read(config).role();
+        if (role == NodeConfig.Role.WORKER) {
             Runtime.getRuntime().addShutdownHook(new Thread(Worker.start(config)::close, "stop"));
             Thread.currentThread().join();
         }
-        try (Node node = Node.start(config, DurableReplica.deciding(Policies.named(policy)))) {
+        Policy chosen = Policies.named(policy);
+        // On a single core, it would only hold up the start.
+        if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
+            Rehearsal.start(role, chosen);
+        }
+        try (Node node = Node.start(config, DurableReplica.deciding(chosen))) {
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
             node.stopped().join();
         }

@@ -25,16 +25,24 @@ public final class WarmUp {
     private WarmUp() {}
 
     public static void run() {
-        for (byte[] op : JsonList.split(OPS.getBytes(StandardCharsets.UTF_8), "ops", Limits.BATCH_OPS)) {
-            Request request = Json.parse(op, Op.class).request(Caller.ANYONE, Deadline.after(0));
-            carry(new Envelope.Ask(0, 0, request, null));
-        }
         QueryRecord record = Json.parse(RECORD.getBytes(StandardCharsets.UTF_8), QueryRecord.class);
-        carry(new Envelope.Reply(0, 0, new Answer.Recorded(record), null));
+        for (byte[] op : JsonList.split(OPS.getBytes(StandardCharsets.UTF_8), "ops", Limits.BATCH_OPS)) {
+            carry(Json.parse(op, Op.class).request(Caller.ANYONE, Deadline.after(0)), new Answer.Recorded(record));
+        }
         Json.bytes(new BatchResults.Result(0, 200, null, record));
-        carry(new Envelope.Tell(new Message.Probe("a", 0, 0, List.of("b"))));
-        carry(new Envelope.Tell(new Message.Crossing("a", 0, 0, "b")));
-        carry(new Envelope.Tell(new Message.Echo(0, 0, "a", "b", 0)));
+        carry(new Message.Probe("a", 0, 0, List.of("b")));
+        carry(new Message.Crossing("a", 0, 0, "b"));
+        carry(new Message.Echo(0, 0, "a", "b", 0));
+    }
+
+    /** Encodes and decodes them as the mesh would. */
+    public static void carry(Request request, Answer answer) {
+        carry(new Envelope.Ask(0, 0, request, null));
+        carry(new Envelope.Reply(0, 0, answer, null));
+    }
+
+    public static void carry(Message message) {
+        carry(new Envelope.Tell(message));
     }
 
     private static void carry(Envelope envelope) {

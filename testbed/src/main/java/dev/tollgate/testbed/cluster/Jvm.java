@@ -31,6 +31,11 @@ public final class Jvm {
         return CORES < CORES_FOR_FULL_SPEED;
     }
 
+    /** Whether the cores can take the rehearsals of that many nodes, which all start at once. */
+    static boolean affordsRehearsals(long nodes) {
+        return !cramped() && nodes <= CORES;
+    }
+
     /** The options, the class path and the main class. */
     static List<String> arguments(String role) {
         return arguments(role, MAIN_CLASS);

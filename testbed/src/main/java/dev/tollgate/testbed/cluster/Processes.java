@@ -119,7 +119,7 @@ final class Processes {
                 .filter(process -> process.info().commandLine().orElse("").contains(mark(node) + " "));
     }
 
-    private List<String> command(Node node, Lifetime lifetime) {
+    private List<String> command(Node node, Lifetime lifetime) throws IOException {
         List<String> command = new ArrayList<>();
         if (Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
@@ -131,6 +131,11 @@ final class Processes {
         command.addAll(Jvm.arguments(node.role()));
         command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
         command.addAll(List.of("--config", folder.config(node.name()).toString()));
+        if (node.serves()
+                && !Jvm.affordsRehearsals(
+                        ClusterFile.read(folder.root()).serving().size())) {
+            command.add("--no-rehearsal");
+        }
         return command;
     }
 
