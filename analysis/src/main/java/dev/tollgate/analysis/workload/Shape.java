@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.workload;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +23,26 @@ public record Shape(
      * @param swing how far a region's traffic rises and falls around its mean, as a share of it
      * @param dayS the period of that swing
      */
-    public record Pace(double perMinute, double minutes, double load, double swing, double dayS, Bursts bursts) {}
+    public record Pace(double perMinute, double minutes, double load, double swing, double dayS, List<Bursts> bursts) {}
 
     /**
      * Crowds that come on top of the steady traffic.
      *
-     * @param worthS each is as many queries as usually come in this time; 0 for no bursts
+     * @param worthS each is as many queries as usually come in this time
      * @param lastsS the time over which they arrive
      */
-    public record Bursts(double firstS, double everyS, double worthS, double lastsS) {
-        static final Bursts NONE = new Bursts(Double.POSITIVE_INFINITY, 1, 0, 1);
+    public record Bursts(double firstS, double everyS, double worthS, double lastsS, Chance chance) {}
+
+    /**
+     * How the bursts of one kind differ.
+     *
+     * @param unscheduled whether the gaps between them are random, with the period as their mean
+     * @param lateS each starts up to this long after it is due
+     * @param spread the sigma of the log-normal laws of their sizes and of their lengths
+     * @param oneSender whether each comes from one tenant in one region
+     */
+    public record Chance(boolean unscheduled, double lateS, double spread, boolean oneSender) {
+        static final Chance NONE = new Chance(false, 0, 0, false);
     }
 
     /**

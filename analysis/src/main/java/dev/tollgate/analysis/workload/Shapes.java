@@ -3,6 +3,7 @@ package dev.tollgate.analysis.workload;
 import dev.tollgate.analysis.workload.Estates.Graph;
 import dev.tollgate.analysis.workload.Estates.Plan;
 import dev.tollgate.analysis.workload.Shape.Bursts;
+import dev.tollgate.analysis.workload.Shape.Chance;
 import dev.tollgate.analysis.workload.Shape.Pace;
 import dev.tollgate.analysis.workload.Shape.Reads;
 import dev.tollgate.analysis.workload.Shape.Sizes;
@@ -10,6 +11,7 @@ import dev.tollgate.analysis.workload.Shape.Tenants;
 import dev.tollgate.model.InvalidInputException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The shapes that have names. */
 public final class Shapes {
@@ -40,7 +42,7 @@ public final class Shapes {
                     "storm",
                     "150 s of traffic within one second, three times an hour; the hot sites move",
                     null,
-                    new Pace(2000, 120, 0.95, 0.5, 7200, new Bursts(600, 1200, 150, 1)),
+                    new Pace(2000, 120, 0.95, 0.5, 7200, List.of(new Bursts(600, 1200, 150, 1, Chance.NONE))),
                     USUAL_SIZES,
                     new Reads(300, 0.35, 0.3, 1500),
                     HONEST),
@@ -74,7 +76,7 @@ public final class Shapes {
                     "cron",
                     "scheduled jobs: a burst every five minutes, on rings of unequal sites",
                     new Plan(Graph.RINGS, 16, 250, 0.5, 1),
-                    new Pace(1200, 90, 0.7, 0.3, 5400, new Bursts(300, 300, 100, 8)),
+                    new Pace(1200, 90, 0.7, 0.3, 5400, List.of(new Bursts(300, 300, 100, 8, Chance.NONE))),
                     new Sizes(false, 1.8, 1.1, 15, 3600),
                     USUAL_READS,
                     new Tenants(1, 0.5, 0.3, NEVER)),
@@ -82,7 +84,7 @@ public final class Shapes {
                     "pulse",
                     "half of the queries come in the first two seconds of each minute",
                     new Plan(Graph.MESH, 14, 250, 0.5, 1),
-                    new Pace(900, 90, 0.42, 0.4, 5400, new Bursts(60, 60, 60, 2)),
+                    new Pace(900, 90, 0.42, 0.4, 5400, List.of(new Bursts(60, 60, 60, 2, Chance.NONE))),
                     USUAL_SIZES,
                     USUAL_READS,
                     new Tenants(1, 0.5, 0.3, NEVER)),
@@ -106,7 +108,7 @@ public final class Shapes {
                     "batch",
                     "a day of few, long and large jobs on six small sites",
                     new Plan(Graph.MESH, 6, 60, 0.5, 1),
-                    new Pace(20, 1440, 1, 0.6, 86_400, new Bursts(3600, 3600, 300, 30)),
+                    new Pace(20, 1440, 1, 0.6, 86_400, List.of(new Bursts(3600, 3600, 300, 30, Chance.NONE))),
                     new Sizes(false, 1.6, 0.9, 400, 21_600),
                     USUAL_READS,
                     new Tenants(1, 0.7, 0.4, NEVER)),
@@ -114,7 +116,7 @@ public final class Shapes {
                     "blink",
                     "dashboards: 300 queries a second that take about two, on nearly free links",
                     new Plan(Graph.MESH, 12, 100, 0.4, 0.02),
-                    new Pace(18_000, 10, 1.05, 0.5, 600, Bursts.NONE),
+                    new Pace(18_000, 10, 1.05, 0.5, 600, List.of()),
                     new Sizes(false, 1.5, 0.8, 2, 600),
                     USUAL_READS,
                     HONEST),
@@ -135,10 +137,24 @@ public final class Shapes {
                     USUAL_READS,
                     new Tenants(1, 0.8, 0.3, NEVER)));
 
+    private static final List<Shape> BURSTY = List.of(
+            bursty("gusts", "large bursts at random times, five minutes apart on average", null, 0.8,
+                    new Bursts(200, 300, 80, 2, new Chance(true, 0, 0.4, false))),
+            bursty("sloppy", "a burst of varying size every five minutes, up to 40 s late", new Plan(Graph.MESH, 12, 250, 0.5, 1), 0.75,
+                    new Bursts(200, 300, 80, 5, new Chance(false, 40, 0.4, false))),
+            bursty("clocks", "bursts every 1, 5 and 15 minutes, which overlap", new Plan(Graph.RINGS, 12, 250, 0.4, 1), 0.65,
+                    new Bursts(60, 60, 15, 3, new Chance(false, 1, 0.2, false)),
+                    new Bursts(300, 300, 50, 5, new Chance(false, 1, 0.2, false)),
+                    new Bursts(900, 900, 100, 10, new Chance(false, 1, 0.2, false))),
+            bursty("raids", "bursts at random times, each from one tenant in one region", null, 0.8,
+                    new Bursts(200, 200, 30, 4, new Chance(true, 0, 0.5, true))),
+            bursty("surges", "several times the usual rate for 10 to 60 s, at random times", new Plan(Graph.MESH, 14, 250, 0.5, 1), 0.75,
+                    new Bursts(200, 400, 100, 25, new Chance(true, 0, 0.45, false))));
+
     private Shapes() {}
 
     public static List<Shape> all() {
-        return Stream.concat(BASIC.stream(), VARIED.stream()).toList();
+        return Stream.of(BASIC, VARIED, BURSTY).flatMap(List::stream).toList();
     }
 
     public static List<String> names() {
@@ -153,7 +169,12 @@ public final class Shapes {
                         "shape", "is '" + name + "'. Use one of: " + String.join(", ", names()) + "."));
     }
 
+    private static Shape bursty(String name, String about, @Nullable Plan estate, double load, Bursts... bursts) {
+        Pace pace = new Pace(1200, 90, load, 0.4, 5400, List.of(bursts));
+        return new Shape(name, about, estate, pace, USUAL_SIZES, USUAL_READS, new Tenants(1, 0.5, 0.3, NEVER));
+    }
+
     private static Pace steady(double perMinute, double minutes, double load) {
-        return new Pace(perMinute, minutes, load, 0.5, 7200, Bursts.NONE);
+        return new Pace(perMinute, minutes, load, 0.5, 7200, List.of());
     }
 }

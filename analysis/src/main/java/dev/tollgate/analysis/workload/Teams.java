@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Twenty tenants, of which a few send most of the queries. Each misjudges durations in a way of its own. */
 final class Teams {
-    private static final int COUNT = 20;
+    static final int COUNT = 20;
     private static final double[] SHARES = Dice.zipf(COUNT, 1.5);
     private static final double NOISE = 0.3;
 

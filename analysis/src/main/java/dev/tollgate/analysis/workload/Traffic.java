@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Makes up the queries of a workload, in order of arrival. */
 final class Traffic implements Iterator<TraceLine> {
@@ -38,6 +39,7 @@ final class Traffic implements Iterator<TraceLine> {
 
     private String origin = "";
     private Pool home;
+    private BurstSeries.@Nullable Sender sender;
     private double nextAtS;
     private double reshuffleAtS;
     private long number;
@@ -48,7 +50,9 @@ final class Traffic implements Iterator<TraceLine> {
         shape = workload.shape();
         dice = new Dice(workload.seed()).split();
         double perS = workload.perMinute() / 60;
-        arrivals = new Arrivals(shape.pace().bursts(), perS, dice.split());
+        Dice burstDice = new Dice(~workload.seed());
+        List<BurstSeries> series = shape.pace().bursts().stream().map(bursts -> new BurstSeries(bursts, burstDice.split())).toList();
+        arrivals = new Arrivals(series, perS, dice.split());
         catalog = new Catalog(workload.topology(), dice.split());
         teams = new Teams(shape.tenants(), dice.split());
         double cores = catalog.everywhere().cores();
@@ -73,7 +77,7 @@ final class Traffic implements Iterator<TraceLine> {
             catalog.reshuffle();
             reshuffleAtS += shape.reads().reshuffleS();
         }
-        int team = teams.pick();
+        int team = sender == null ? teams.pick() : sender.team();
         Query query = query("team" + team);
         home = nextArrival();
         return new TraceLine(rounded(atS, 1e6), rounded(query.durationS() * teams.overrun(team, atS), 1e3), query);
@@ -85,7 +89,8 @@ final class Traffic implements Iterator<TraceLine> {
         Pool region;
         do {
             nextAtS = arrivals.nextS();
-            region = catalog.regions().get(dice.weighted(catalog.sun(pace.swing(), nextAtS / pace.dayS())));
+            sender = arrivals.sender();
+            region = catalog.regions().get(sender == null ? dice.weighted(catalog.sun(pace.swing(), nextAtS / pace.dayS())) : sender.region() % catalog.regions().size());
             origin = dice.oneOf(region.stores()).site.name();
         } while (hasNext() && !sends.test(origin));
         return region;
