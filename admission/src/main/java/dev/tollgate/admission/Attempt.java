@@ -39,7 +39,9 @@ final class Attempt {
 
     final List<Caller> callers = new ArrayList<>(1);
 
-    /** When it stops waiting for probes and loans. It is set at the first plan. */
+    /** When it joined the line for its first plan. */
+    long queuedAt;
+    /** When it stops waiting for probes and loans. It is set by the first plan at the latest. */
     long deadline = Timeline.NEVER;
     /** See {@link SecondLooks}. */
     long secondLookUntil = Timeline.LONG_AGO;

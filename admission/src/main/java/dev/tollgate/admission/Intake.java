@@ -1,46 +1,29 @@
 package dev.tollgate.admission;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The queries that are due to be planned. Those whose plan fell through go first. In a burst that does not fit, arrivals
- * are gathered for a moment, so that the room goes to those that make the most of it, and not to the earliest.
- */
+/** The queries that are due to be planned. Those whose plan fell through go first. */
 final class Intake {
     /** Past this delay a new query is refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
-    private static final long MAX_GATHERING = 100 * Timeline.MILLISECOND;
-    /** A gathering ends early once nothing has come for this long. */
-    private static final long LULL = 20 * Timeline.MILLISECOND;
-
-    private record Gathered(Attempt attempt, double bulk) {}
-
-    private final Term term;
     private final Timeline time;
+    private final Gathering gathering;
     private final Deque<Attempt> again = new ArrayDeque<>();
-    private final List<Gathered> gathering = new ArrayList<>();
     private final Deque<Attempt> arrivals = new ArrayDeque<>();
     private final Deque<Attempt> woken = new ArrayDeque<>();
-    private long gatheringEndsAt = Timeline.NEVER;
 
     Intake(Term term) {
-        this.term = term;
         time = term.time();
+        gathering = new Gathering(term);
     }
 
     void arrived(Attempt attempt) {
-        if (gathering.isEmpty() && !term.pricing().isCrowded()) {
-            arrivals.add(attempt);
-            return;
+        if (!gathering.takes(attempt)) {
+            queue(attempt);
         }
-        gathering.add(new Gathered(attempt, term.pricing().bulk(attempt.query, attempt.value)));
-        gatheringEndsAt = Math.min(gathering.get(0).attempt().arrivedAt + MAX_GATHERING, time.now() + LULL);
     }
 
     void planAgain(Attempt attempt) {
@@ -53,27 +36,24 @@ final class Intake {
     }
 
     boolean overloaded() {
-        return !arrivals.isEmpty() && time.now() - arrivals.element().arrivedAt > MAX_DELAY;
+        return !arrivals.isEmpty() && time.now() - arrivals.element().queuedAt > MAX_DELAY;
     }
 
-    /** When {@link #next} will have something. */
+    /** When {@link #next} may have something. */
     long nextDue() {
-        return again.isEmpty() && arrivals.isEmpty() && woken.isEmpty() ? gatheringEndsAt : time.now();
+        return again.isEmpty() && arrivals.isEmpty() && woken.isEmpty() ? gathering.roundEndsAt() : time.now();
     }
 
     @Nullable
     Attempt next() {
-        if (time.now() >= gatheringEndsAt) {
-            endGathering();
+        if (time.now() >= gathering.roundEndsAt()) {
+            gathering.endRound().forEach(this::queue);
         }
         return !again.isEmpty() ? again.poll() : !arrivals.isEmpty() ? arrivals.poll() : woken.poll();
     }
 
-    private void endGathering() {
-        gathering.sort(Comparator.comparingDouble(Gathered::bulk));
-        gathering.forEach(gathered -> arrivals.add(gathered.attempt()));
-        gathering.clear();
-        gatheringEndsAt = Timeline.NEVER;
-        term.pricing().gathered(arrivals.size(), term.stocks(), time.nowS());
+    private void queue(Attempt attempt) {
+        attempt.queuedAt = time.now();
+        arrivals.add(attempt);
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes each attempt from its plan, through proofs and loans, to a proposed decision. */
 final class Pipeline implements Booking.Listener {
     /** How long one plan may take to secure. With the trip and the commit, a decision is within 2 s of max_wait_s. */
-    private static final long SECURING_TIME = 1500 * Timeline.MILLISECOND;
+    static final long SECURING_TIME = 1500 * Timeline.MILLISECOND;
 
     private static final int MAX_FAILED_PLANS = 4;
     /** Planning yields after this many inputs, so that renewals and echoes do not wait behind a backlog. */

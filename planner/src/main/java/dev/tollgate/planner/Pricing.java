@@ -3,12 +3,16 @@ package dev.tollgate.planner;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import java.util.List;
 
 /**
  * One cell's prices, and what it learns to set them. It may all be lost, so no promise rests on it. One thread calls
  * it, and never while one of its planners is at work. Times are seconds on that cell's own clock.
  */
 public interface Pricing {
+    /** A query and its value, as capped for its tenant. */
+    record Offer(Query query, double value) {}
+
     /** A planner that follows these prices. Each thread needs its own. */
     Planner newPlanner();
 
@@ -29,11 +33,16 @@ public interface Pricing {
         return false;
     }
 
-    /** This many gathered queries are about to be planned. */
-    default void gathered(int queries, Room room, double nowS) {}
+    /** These are all the gathered queries. Those that are not marginal are about to be planned. */
+    default void gathered(List<Offer> offers, Room room, double nowS) {}
+
+    /** Whether a gathered query is so close to the price that it is best decided when more is known of the burst. */
+    default boolean isMarginal(Offer offer) {
+        return false;
+    }
 
     /** The room that a query takes for its value. Of gathered queries, the least bulky is planned first. */
-    default double bulk(Query query, double value) {
+    default double bulk(Offer offer) {
         return 0;
     }
 

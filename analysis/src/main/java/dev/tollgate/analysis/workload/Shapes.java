@@ -138,17 +138,37 @@ public final class Shapes {
                     new Tenants(1, 0.8, 0.3, NEVER)));
 
     private static final List<Shape> BURSTY = List.of(
-            bursty("gusts", "large bursts at random times, five minutes apart on average", null, 0.8,
+            bursty(
+                    "gusts",
+                    "large bursts at random times, five minutes apart on average",
+                    null,
+                    0.8,
                     new Bursts(200, 300, 80, 2, new Chance(true, 0, 0.4, false))),
-            bursty("sloppy", "a burst of varying size every five minutes, up to 40 s late", new Plan(Graph.MESH, 12, 250, 0.5, 1), 0.75,
+            bursty(
+                    "sloppy",
+                    "a burst of varying size every five minutes, up to 40 s late",
+                    new Plan(Graph.MESH, 12, 250, 0.5, 1),
+                    0.75,
                     new Bursts(200, 300, 80, 5, new Chance(false, 40, 0.4, false))),
-            bursty("clocks", "bursts every 1, 5 and 15 minutes, which overlap", new Plan(Graph.RINGS, 12, 250, 0.4, 1), 0.65,
+            bursty(
+                    "clocks",
+                    "bursts every 1, 5 and 15 minutes, which overlap",
+                    new Plan(Graph.RINGS, 12, 250, 0.4, 1),
+                    0.65,
                     new Bursts(60, 60, 15, 3, new Chance(false, 1, 0.2, false)),
                     new Bursts(300, 300, 50, 5, new Chance(false, 1, 0.2, false)),
                     new Bursts(900, 900, 100, 10, new Chance(false, 1, 0.2, false))),
-            bursty("raids", "bursts at random times, each from one tenant in one region", null, 0.8,
+            bursty(
+                    "raids",
+                    "bursts at random times, each from one tenant in one region",
+                    null,
+                    0.8,
                     new Bursts(200, 200, 30, 4, new Chance(true, 0, 0.5, true))),
-            bursty("surges", "several times the usual rate for 10 to 60 s, at random times", new Plan(Graph.MESH, 14, 250, 0.5, 1), 0.75,
+            bursty(
+                    "surges",
+                    "several times the usual rate for 10 to 60 s, at random times",
+                    new Plan(Graph.MESH, 14, 250, 0.5, 1),
+                    0.75,
                     new Bursts(200, 400, 100, 25, new Chance(true, 0, 0.45, false))));
 
     private Shapes() {}

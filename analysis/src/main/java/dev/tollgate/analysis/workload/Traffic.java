@@ -51,7 +51,9 @@ final class Traffic implements Iterator<TraceLine> {
         dice = new Dice(workload.seed()).split();
         double perS = workload.perMinute() / 60;
         Dice burstDice = new Dice(~workload.seed());
-        List<BurstSeries> series = shape.pace().bursts().stream().map(bursts -> new BurstSeries(bursts, burstDice.split())).toList();
+        List<BurstSeries> series = shape.pace().bursts().stream()
+                .map(bursts -> new BurstSeries(bursts, burstDice.split()))
+                .toList();
         arrivals = new Arrivals(series, perS, dice.split());
         catalog = new Catalog(workload.topology(), dice.split());
         teams = new Teams(shape.tenants(), dice.split());
@@ -90,7 +92,11 @@ final class Traffic implements Iterator<TraceLine> {
         do {
             nextAtS = arrivals.nextS();
             sender = arrivals.sender();
-            region = catalog.regions().get(sender == null ? dice.weighted(catalog.sun(pace.swing(), nextAtS / pace.dayS())) : sender.region() % catalog.regions().size());
+            region = catalog.regions()
+                    .get(
+                            sender == null
+                                    ? dice.weighted(catalog.sun(pace.swing(), nextAtS / pace.dayS()))
+                                    : sender.region() % catalog.regions().size());
             origin = dice.oneOf(region.stores()).site.name();
         } while (hasNext() && !sends.test(origin));
         return region;

@@ -1,5 +1,8 @@
 package dev.tollgate.analysis.workload;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,13 +10,17 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -70,6 +77,33 @@ class WorkloadTest {
                         .filter(line -> line.atS() >= 600 && line.atS() < 601)
                         .count())
                 .isBetween(4700L, 5400L);
+    }
+
+    @Test
+    void aRaidComesFromOneTenantInOneRegion() {
+        Workload workload = Workload.of("raids", 3).withSeconds(201);
+        Map<String, String> regions = workload.topology().sites().stream().collect(toMap(Site::name, Site::region));
+        Map<String, Long> senders = lines(workload).stream()
+                .filter(line -> line.atS() >= 200)
+                .collect(groupingBy(
+                        line -> line.query().tenant() + regions.get(line.query().resultSite()), counting()));
+        assertThat(Collections.max(senders.values()))
+                .isGreaterThan(
+                        senders.values().stream().mapToLong(Long::longValue).sum() * 2 / 3);
+    }
+
+    @Test
+    void gustsComeAtUnevenGaps() {
+        BurstSeries series =
+                new BurstSeries(Shapes.named("gusts").pace().bursts().get(0), new Dice(3));
+        DoubleSummaryStatistics gapsS = new DoubleSummaryStatistics();
+        for (double endS = 0; gapsS.getCount() < 1000; ) {
+            double startS = series.nextChangeS(endS);
+            gapsS.accept(startS - endS);
+            endS = series.nextChangeS(startS);
+        }
+        assertThat(gapsS.getMin()).isLessThan(10);
+        assertThat(gapsS.getMax()).isGreaterThan(1000);
     }
 
     @Property(tries = 40, seed = "1")

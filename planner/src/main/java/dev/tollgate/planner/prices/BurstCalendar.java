@@ -2,66 +2,60 @@ package dev.tollgate.planner.prices;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Remembers the bursts that did not fit, and expects the next if they keep to a schedule. */
+/** Remembers the bursts that mattered, and says from them when the next will come and how long one will last. */
 final class BurstCalendar {
     private static final int MEMORY = 32;
-    /** Schedules are kept to within this share of the gap between two bursts. */
-    private static final double PUNCTUALITY = 0.02;
 
-    private static final double LEAST_SLACK_S = 1;
+    // What is assumed of lengths before any burst: their median, and the variance of their logarithms.
+    private static final double FIRST_LENGTH_S = 1.5;
+    private static final double FIRST_VARIANCE = 3;
+    /** That assumption counts as this much of one burst. */
+    private static final double FIRST_WEIGHT = 0.03;
+
+    private static final double LEAST_SCALE = 0.04;
+    /** Of a logistic law, over its standard deviation. */
+    private static final double SCALE_PER_DEVIATION = 0.55;
 
     private final List<Burst> past = new ArrayList<>();
-    private @Nullable Burst next;
-    private double gapS;
+    private BurstSchedule schedule = BurstSchedule.NONE;
 
-    void add(Burst burst) {
-        past.add(burst);
-        if (past.size() > MEMORY) {
-            past.remove(0);
-        }
-        next = null;
-        // A cycle may hold several bursts, at uneven gaps. The shortest that has been seen twice wins.
-        for (int cycle = 1; cycle < past.size() && next == null; cycle++) {
-            double earlierS = past.get(past.size() - 1 - cycle).startS();
-            double periodS = burst.startS() - earlierS;
-            gapS = periodS / cycle;
-            if (past.size() == 2 || hadBurstAt(earlierS - periodS)) {
-                next = past.get(past.size() - cycle).later(periodS);
-            }
-        }
+    /** @param bursts oldest first */
+    void addAll(List<Burst> bursts) {
+        past.addAll(bursts);
+        past.subList(0, Math.max(0, past.size() - MEMORY)).clear();
+        schedule = BurstSchedule.of(past);
     }
 
     List<Burst> past() {
         return past;
     }
 
-    /** The burst that is expected, unless it is overdue. */
-    @Nullable
-    Burst next(double nowS) {
-        return next != null && nowS < next.startS() + slackS() ? next : null;
+    BurstSchedule schedule() {
+        return schedule;
     }
 
-    /** The best guess at how a burst that started at this time will go. */
-    @Nullable
-    Burst like(double startS) {
-        if (next != null && Math.abs(next.startS() - startS) < slackS()) {
-            return next;
+    /**
+     * The median of what is left of a burst that has lasted this long. Lengths are taken to follow a log-logistic law,
+     * fitted mostly to the past bursts that came at a like rate.
+     */
+    double restS(double elapsedS, double perS) {
+        double weights = FIRST_WEIGHT;
+        double logs = FIRST_WEIGHT * Math.log(FIRST_LENGTH_S);
+        for (Burst burst : past) {
+            weights += Burst.likeness(burst.perS(), perS);
+            logs += Burst.likeness(burst.perS(), perS) * Math.log(burst.lengthS());
         }
-        return past.isEmpty() ? null : past.get(past.size() - 1);
-    }
-
-    /** The mean time between the bursts of the schedule. */
-    double gapS() {
-        return gapS;
-    }
-
-    private boolean hadBurstAt(double atS) {
-        return past.stream().anyMatch(burst -> Math.abs(burst.startS() - atS) < slackS());
-    }
-
-    double slackS() {
-        return Math.max(LEAST_SLACK_S, PUNCTUALITY * gapS);
+        double logMedian = logs / weights;
+        double squares = FIRST_WEIGHT * FIRST_VARIANCE;
+        for (Burst burst : past) {
+            squares += Burst.likeness(burst.perS(), perS) * Math.pow(Math.log(burst.lengthS()) - logMedian, 2);
+        }
+        double scale = Math.max(LEAST_SCALE, SCALE_PER_DEVIATION * Math.sqrt(squares / weights));
+        double median = Math.exp(logMedian);
+        // Half of those that get this far outlast the length whose odds are twice as high, and one more.
+        double longer = Math.max(median, elapsedS);
+        double odds = Math.pow(median / longer, 1 / scale) + 2 * Math.pow(elapsedS / longer, 1 / scale);
+        return longer * Math.pow(odds, scale) - elapsedS;
     }
 }

@@ -20,11 +20,11 @@ final class BurstCurve {
 
     private final Curve curve;
 
-    /** What the whole resource costs for one burst, on top of the toll on all cores. */
-    double burstLevel;
+    /** What the whole resource costs for one burst, in ordinary queries, on top of the toll on all cores. */
+    double level;
 
     /** By how much the fill has risen in recent bursts. */
-    double burstRise;
+    double rise;
 
     /** The fill before the present burst. */
     double calmFill;
@@ -36,24 +36,21 @@ final class BurstCurve {
     }
 
     /** Moves the level by how full the resource got in the burst. */
-    void learnFromBurst() {
-        double next = burstLevel * (BURST_KEPT + BURST_RENT * curve.rent(peakFill)) + BURST_WALL * curve.wall(peakFill);
-        burstLevel = Math.min(next, HIGHEST_BURST_LEVEL * curve.wallHeight);
-        burstRise = Math.max(peakFill - calmFill, RISE_KEPT * burstRise);
+    void learnFromBurst(double usualValue) {
+        double next = level * (BURST_KEPT + BURST_RENT * curve.rent(peakFill))
+                + BURST_WALL * curve.wall(peakFill) / usualValue;
+        level = Math.min(next, HIGHEST_BURST_LEVEL * curve.wallHeight / usualValue);
+        rise = Math.max(peakFill - calmFill, RISE_KEPT * rise);
     }
 
     /**
-     * A second wall, at the fill with which a burst will end if the rest of it takes its usual room. It keeps the first
-     * queries of a burst from taking a hot resource that the last ones need too.
+     * What a share of the resource costs under a second wall, at the fill with which a burst will end if the rest of it
+     * takes its usual room. It keeps the first queries of a burst from taking a hot resource that the last ones need too.
      */
-    double paceWall(double fill, double shareToCome) {
-        double atEnd = fill + shareToCome * Math.min(1 - calmFill, RISE_WANTED * burstRise);
-        return (curve.isLink ? LINK_PACE : SITE_PACE)
-                * curve.wallHeight
-                * Math.exp(Math.min(HIGHEST_PACE, paceGrowth() * (atEnd - 1)));
-    }
-
-    double paceGrowth() {
-        return PACE_GROWTH * curve.wallGrowth;
+    double paceCost(double fill, double share, double shareToCome) {
+        double atEnd = fill + shareToCome * Math.min(1 - calmFill, RISE_WANTED * rise);
+        double growth = PACE_GROWTH * curve.wallGrowth;
+        double height = (curve.isLink ? LINK_PACE : SITE_PACE) * curve.wallHeight;
+        return height * Math.exp(Math.min(HIGHEST_PACE, growth * (atEnd - 1))) * LearnedTariff.area(growth, share);
     }
 }

@@ -38,8 +38,8 @@ final class BurstCurves {
 
     void closeBurst(boolean mattered) {
         for (BurstCurve curve : all) {
-            if (mattered) {
-                curve.learnFromBurst();
+            if (mattered && curves.scale().value() > 0) {
+                curve.learnFromBurst(curves.scale().value());
             }
             curve.peakFill = 0;
         }

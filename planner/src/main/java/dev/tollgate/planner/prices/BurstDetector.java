@@ -20,6 +20,20 @@ final class BurstDetector {
     private static final int FIRST_ARRIVALS = 30;
     private static final double INSTANT_S = 1e-3;
 
+    private static final double MARK_GROWTH = 1.3;
+    private static final double MARK_ARRIVALS = 50;
+    /** This share of the proof is reason enough to wait for the rest. */
+    private static final double SUSPICION = 0.4;
+
+    private static final double OPENING_S = 0.1;
+    /** A burst has stopped flowing once it has not proved itself for this many of its mean gaps. */
+    private static final double SILENT_GAPS = 20;
+
+    /** How many of the burst's queries had come by a time. */
+    private record Mark(double count, double offsetS) {
+        static final Mark START = new Mark(0, 0);
+    }
+
     private final double[] latestS = new double[OPENING];
     private long seen;
     private double usualCount;
@@ -35,6 +49,9 @@ final class BurstDetector {
     private double offsetsS;
     private double squaredOffsets;
     private double shares;
+    // The rate is measured from the older of the last two marks, since it changes where bursts overlap.
+    private Mark older = Mark.START;
+    private Mark newer = Mark.START;
 
     /** @param share this cell's, of all the cells' arrivals */
     void arrived(double share) {
@@ -42,14 +59,14 @@ final class BurstDetector {
             firstAtS = nowS;
         }
         latestS[(int) (seen++ % OPENING)] = nowS;
-        double proof = Math.max(PROOF, EVIDENCE_OF_ARRIVAL * LEAST_WORTH_S * usualPerS());
+        double proof = proof();
         evidence = Math.min(proof, evidence + EVIDENCE_OF_ARRIVAL);
         if (evidence == proof) {
             provenAtS = nowS;
         }
         if (bursting) {
             count(nowS, share);
-        } else if (evidence == proof && seen > FIRST_ARRIVALS && nowS > firstAtS + FIRST_S) {
+        } else if (evidence == proof && knowsTheUsual()) {
             begin(share);
         } else {
             usualCount++;
@@ -81,9 +98,18 @@ final class BurstDetector {
         return bursting;
     }
 
+    /**
+     * Whether a burst has only just begun, so that its size is not known.
+     *
+     * @param wary whether one that is not proven yet counts too
+     */
+    boolean isOpening(boolean wary) {
+        return bursting ? elapsedS() < OPENING_S : wary && knowsTheUsual() && evidence > SUSPICION * proof();
+    }
+
     /** Whether the burst's queries still come. This turns false well before its end is proven. */
     boolean isFlowing() {
-        return bursting && nowS - provenAtS < 10 * (provenAtS - startS) / count + 10 * INSTANT_S;
+        return bursting && nowS - provenAtS < SILENT_GAPS * (provenAtS - startS) / count + 10 * INSTANT_S;
     }
 
     double usualPerS() {
@@ -91,7 +117,7 @@ final class BurstDetector {
     }
 
     double perS() {
-        return isFlowing() ? count / elapsedS() : usualPerS();
+        return isFlowing() ? (count - older.count()) / Math.max(INSTANT_S, elapsedS() - older.offsetS()) : usualPerS();
     }
 
     double elapsedS() {
@@ -110,6 +136,14 @@ final class BurstDetector {
         return new Burst(startS + Math.max(0, middleS - lengthS / 2), lengthS, count, shares / count);
     }
 
+    private double proof() {
+        return Math.max(PROOF, EVIDENCE_OF_ARRIVAL * LEAST_WORTH_S * usualPerS());
+    }
+
+    private boolean knowsTheUsual() {
+        return seen > FIRST_ARRIVALS && nowS > firstAtS + FIRST_S;
+    }
+
     private void begin(double share) {
         bursting = true;
         startS = latestS[(int) (seen % OPENING)];
@@ -117,6 +151,8 @@ final class BurstDetector {
         offsetsS = 0;
         squaredOffsets = 0;
         shares = 0;
+        older = Mark.START;
+        newer = Mark.START;
         for (double atS : latestS) {
             count(atS, share);
         }
@@ -129,6 +165,10 @@ final class BurstDetector {
             offsetsS += atS - startS;
             squaredOffsets += (atS - startS) * (atS - startS);
             shares += share;
+            if (count > MARK_GROWTH * newer.count() + MARK_ARRIVALS) {
+                older = newer;
+                newer = new Mark(count, atS - startS);
+            }
         }
     }
 }

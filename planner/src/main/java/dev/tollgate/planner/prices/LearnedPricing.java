@@ -102,7 +102,7 @@ public final class LearnedPricing implements Pricing {
         if (IntStream.range(0, estate.resourceCount()).allMatch(resource -> room.used(resource) == 0)) {
             slump.estateIsEmpty();
         }
-        bursts.update(room, 0, atS);
+        bursts.advance(room, atS);
         curves.learn(room, Math.max(0, Math.min(LONGEST_STEP_S, atS - advancedAtS)));
         advancedAtS = atS;
         if (atS - recountedAtS >= curves.scale().memoryS() / RECOUNTS_A_MEMORY) {
@@ -116,13 +116,18 @@ public final class LearnedPricing implements Pricing {
     }
 
     @Override
-    public void gathered(int queries, Room room, double atS) {
-        bursts.update(room, queries, atS);
+    public void gathered(List<Offer> offers, Room room, double atS) {
+        bursts.gathered(offers.stream().map(this::ask).toList(), room, peers.stalenessS(report()), atS);
     }
 
     @Override
-    public double bulk(Query query, double value) {
-        return bursts.bulk(query, value, overruns.expectedS(query));
+    public boolean isMarginal(Offer offer) {
+        return bursts.isMarginal(ask(offer));
+    }
+
+    @Override
+    public double bulk(Offer offer) {
+        return bursts.bulk(ask(offer));
     }
 
     @Override
@@ -165,6 +170,10 @@ public final class LearnedPricing implements Pricing {
     private void reshape(Room room) {
         Bulletin.Report own = report();
         curves.reshape(room, peers.scale(own, nowS), skills.contains(Skill.DAMPING) ? peers.stalenessS(own) : 0);
+    }
+
+    private Ask ask(Offer offer) {
+        return new Ask(offer.query().cores(), overruns.expectedS(offer.query()), offer.value());
     }
 
     private void recountEndings(Room room) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.planner.Pricing;
 import dev.tollgate.planner.Verdict;
 import java.nio.DoubleBuffer;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BurstsTest {
@@ -27,10 +29,11 @@ class BurstsTest {
         List<String> here = List.of("a");
         Query wide = Query.of("wide", 10, List.of(new Input("", here, 1, 100, 0, true, null, here)));
         assertThat(market.plan(wide)).isInstanceOf(Verdict.Place.class);
-        for (int i = 0; i < 1000; i++) {
-            market.pricing.offered(market.query(1 + i % 10, 10), 1, market.nowS);
-        }
-        market.pricing.gathered(1000, market, market.nowS);
+        List<Pricing.Offer> crowd = IntStream.range(0, 1000)
+                .mapToObj(i -> new Pricing.Offer(market.query(1 + i % 10, 10), 1))
+                .toList();
+        crowd.forEach(offer -> market.pricing.offered(offer.query(), 1, market.nowS));
+        market.pricing.gathered(crowd, market, market.nowS);
 
         assertThat(market.pricing.isCrowded()).isTrue();
         assertThat(market.plan(wide)).isInstanceOf(Verdict.Refuse.class);
@@ -41,15 +44,19 @@ class BurstsTest {
     }
 
     @Test
-    void aScheduleWithUnevenGapsIsFollowedAndAMissedBurstIsGivenUp() {
-        BurstCalendar calendar = calendarOf(0, 100, 600, 700, 1200, 1300);
-        assertThat(calendar.next(1400)).extracting(Burst::startS).isEqualTo(1800.0);
-        assertThat(calendar.next(1830)).isNull();
-    }
-
-    @Test
-    void burstsWithNoScheduleAreNotExpected() {
-        assertThat(calendarOf(0, 170, 590, 820, 1500).next(1501)).isNull();
+    void afterABurstACellKeepsToItsShareUntilItHasHeardOfTheOthers() {
+        BurstToll toll = new BurstToll(new RecentQueries());
+        List<Ask> waiting = IntStream.rangeClosed(1, 20)
+                .mapToObj(cores -> new Ask(cores, 10, 1))
+                .toList();
+        toll.settle(waiting, 0.1, new Cores(1000, 400, 0, 0), 0.3);
+        toll.liftIfDue(0.2);
+        assertThat(toll.perCore()).as("the first ten take 55 of its 60 cores").isEqualTo(1 / 11.0);
+        assertThat(toll.isMarginal(waiting.get(4), 0)).isFalse();
+        assertThat(toll.isMarginal(waiting.get(14), 0)).isTrue();
+        toll.liftIfDue(0.3);
+        assertThat(toll.isMarginal(waiting.get(14), 0)).isFalse();
+        assertThat(toll.exposure(10)).isZero();
     }
 
     @Test
@@ -84,7 +91,7 @@ class BurstsTest {
         Curves curves = new Curves(market.estate);
         Bursts bursts =
                 new Bursts(market.estate, curves, new Peers(market.estate, 0, curves), EnumSet.allOf(Skill.class));
-        bursts.read(DoubleBuffer.wrap(new double[] {1, 0, -100, 1, 1000, 1}), 5000);
+        bursts.read(DoubleBuffer.wrap(new double[] {2, 0, -100, 1, 1000, 1}), 5000);
         DoubleStream.Builder out = DoubleStream.builder();
         bursts.write(out, 5050);
         assertThat(out.build().toArray()).endsWith(-150, 1, 1000, 1);
@@ -94,10 +101,10 @@ class BurstsTest {
     void onlyAResourceThatABurstWouldFillIsPaced() {
         BurstCurve hot = afterBurst(0.5, 1);
         BurstCurve cold = afterBurst(0.5, 0.6);
-        double onPace = hot.paceWall(0.75, 0.5);
-        assertThat(hot.paceWall(0.8, 0.5)).isGreaterThan(3 * onPace);
-        assertThat(hot.paceWall(0.8, 0.1)).isLessThan(onPace / 10);
-        assertThat(cold.paceWall(0.55, 0.5)).isLessThan(onPace / 1000);
+        double onPace = hot.paceCost(0.75, 0.001, 0.5);
+        assertThat(hot.paceCost(0.8, 0.001, 0.5)).isGreaterThan(3 * onPace);
+        assertThat(hot.paceCost(0.8, 0.001, 0.1)).isLessThan(onPace / 10);
+        assertThat(cold.paceCost(0.55, 0.001, 0.5)).isLessThan(onPace / 1000);
     }
 
     private static BurstCurve afterBurst(double calmFill, double peakFill) {
@@ -106,15 +113,7 @@ class BurstsTest {
         BurstCurve curve = new BurstCurve(steady);
         curve.calmFill = calmFill;
         curve.peakFill = peakFill;
-        curve.learnFromBurst();
+        curve.learnFromBurst(1);
         return curve;
-    }
-
-    private static BurstCalendar calendarOf(double... startsS) {
-        BurstCalendar calendar = new BurstCalendar();
-        for (double startS : startsS) {
-            calendar.add(new Burst(startS, 1, 1000, 1));
-        }
-        return calendar;
     }
 }
