@@ -71,11 +71,12 @@ final class Curve {
         form = isLink ? LINK : SITE;
     }
 
-    void reshape(double lump, Scale scale) {
+    /** @param headroom see {@link PatientShare#headroom} */
+    void reshape(double lump, Scale scale, double headroom) {
         double bounded = Math.min(form.largestLump(), Math.max(SMALLEST_LUMP, lump));
         double spread = Math.sqrt(bounded);
         rentGrowth = form.rentGrowth() / spread;
-        usualFill = 1 - form.headroom() * spread;
+        usualFill = 1 - headroom * form.headroom() * spread;
         wallGrowth = 1 / (form.wallLumps() * bounded);
         double dependence = isLink ? NEED_WITHOUT_JOINS + scale.joinShare() : 1;
         wallHeight = form.wallHeight() * scale.value() * dependence * form.wallLumps() * wallGrowth;

@@ -54,7 +54,7 @@ final class Curves {
      *
      * @param lateS how long the other cells' admissions take to be seen here
      */
-    void reshape(Room room, Scale latest, double lateS) {
+    void reshape(Room room, Scale latest, double lateS, double headroom) {
         stalenessS = lateS;
         scale = latest;
         revalue(scale.value());
@@ -65,7 +65,7 @@ final class Curves {
                 double lump = piece > 0 ? piece / room.capacity(resource) : UNKNOWN_LUMP;
                 Mirror mirror = curves[resource].mirror;
                 mirror.fit(room.ownUse(resource), room.used(resource), stalenessS / scale.turnoverS() / lump);
-                curves[resource].reshape(lump * (1 + mirror.gain()), scale);
+                curves[resource].reshape(lump * (1 + mirror.gain()), scale, headroom);
             }
         }
     }

@@ -26,6 +26,7 @@ public final class LearnedPricing implements Pricing {
     private final Set<Skill> skills;
     private final Census census = new Census();
     private final Slump slump = new Slump();
+    private final PatientShare patient = new PatientShare();
     private final Overruns overruns = new Overruns();
     private final Endings endings = new Endings();
     private final Curves curves;
@@ -65,6 +66,7 @@ public final class LearnedPricing implements Pricing {
         nowS = atS;
         double durationS = overruns.expectedS(query);
         census.offered(query, value, durationS);
+        patient.offered(query, curves.scale());
         bursts.offered(query, value, durationS, atS);
         if (value > 0 && slump.offered(value, census.usualValue(), bursts.usualPerS(), atS)) {
             census.restartValues(slump.takeRun());
@@ -169,7 +171,11 @@ public final class LearnedPricing implements Pricing {
 
     private void reshape(Room room) {
         Bulletin.Report own = report();
-        curves.reshape(room, peers.scale(own, nowS), skills.contains(Skill.DAMPING) ? peers.stalenessS(own) : 0);
+        curves.reshape(
+                room,
+                peers.scale(own, nowS),
+                skills.contains(Skill.DAMPING) ? peers.stalenessS(own) : 0,
+                patient.headroom());
     }
 
     private Ask ask(Offer offer) {

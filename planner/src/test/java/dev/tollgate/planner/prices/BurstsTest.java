@@ -109,7 +109,7 @@ class BurstsTest {
 
     private static BurstCurve afterBurst(double calmFill, double peakFill) {
         Curve steady = new Curve(false);
-        steady.reshape(0.01, SCALE);
+        steady.reshape(0.01, SCALE, 1);
         BurstCurve curve = new BurstCurve(steady);
         curve.calmFill = calmFill;
         curve.peakFill = peakFill;
