@@ -11,7 +11,7 @@ final class SecondLooks {
     private static final double SHARE = 0.0025;
 
     private static final double FIRST_SAVINGS = 10;
-    private static final double MOST_SAVINGS = 50;
+    private static final double MOST_SAVINGS = 150;
     /** More arrivals than this within one look are a backlog, which must be cleared and not kept waiting. */
     private static final int CROWD = 100;
 

@@ -32,8 +32,8 @@ final class Curve {
             double laterGrowth,
             double steadiness) {}
 
-    static final Form SITE = new Form(0.65, 0.46, 1.58, 0.72, 0.18, 0.55, 0.018, 1.25, 0.85, 0.7);
-    static final Form LINK = new Form(0.37, 0.17, 1.35, 0.55, 0.35, 0.58, 0.065, 1.85, 1, 0);
+    static final Form SITE = new Form(0.65, 0.46, 1.58, 0.9, 0.18, 0.55, 0.018, 1.25, 0.85, 0.7);
+    static final Form LINK = new Form(0.37, 0.17, 1.35, 0.55, 0.14, 0.58, 0.065, 1.85, 1, 0);
 
     private static final double SMALLEST_LUMP = 4e-4;
     /** How much queries need the links if none has a join. Outputs travel too. */
