@@ -7,7 +7,10 @@ import java.util.stream.IntStream;
 
 /** How long silence is put up with. Only progress rests on these, never a promise. */
 final class Patience {
-    /** Lets a hiccup pass before anything is refused as unreachable. */
+    /** What has fallen silent is expected back for this long, which sees out another cell's election. */
+    private static final long HOPE = 2500 * Timeline.MILLISECOND;
+
+    /** Meanwhile a query waits this much longer than it asked to, before it is refused as unreachable. */
     private static final long GRACE = Timeline.SECOND;
 
     /** A leader that is kept from its work for this long cannot tell others' silence from its own deafness. */
@@ -25,7 +28,7 @@ final class Patience {
     private long strainedAt = Timeline.LONG_AGO;
     private int promptEchoes;
     private int lateEchoes;
-    private long graceEndsAt = Timeline.LONG_AGO;
+    private long hopeEndsAt = Timeline.LONG_AGO;
 
     Patience(Books opening, Timeline time) {
         this.time = time;
@@ -75,7 +78,7 @@ final class Patience {
     }
 
     void somethingFellSilent() {
-        graceEndsAt = time.now() + GRACE;
+        hopeEndsAt = time.now() + HOPE;
     }
 
     /** A new leader refuses nothing for want of room until it knows what is free. */
@@ -85,6 +88,6 @@ final class Patience {
 
     /** Until when a query that only unreachable things refuse should wait for them to come back. */
     long waitForRecoveryUntil(Attempt attempt) {
-        return Math.max(attempt.waitsUntil, Math.min(graceEndsAt, attempt.waitsUntil + GRACE));
+        return Math.max(attempt.waitsUntil, Math.min(hopeEndsAt, attempt.waitsUntil + GRACE));
     }
 }

@@ -163,6 +163,30 @@ class LeaderTest implements Outbox {
     }
 
     @Test
+    void aQueryThatComesLateInAShortSilenceSeesItOut() {
+        health.remove("ams");
+        runFor(2000);
+        List<Answer> answers = submit(query("q", 1, "ams"));
+        runFor(300);
+
+        health.put("ams", 10_000L);
+        runFor(400);
+
+        assertThat(result(answers)).isEqualTo("ams");
+    }
+
+    @Test
+    void nobodyWaitsForWhatHasLongBeenSilent() {
+        health.remove("ams");
+        runFor(4000);
+
+        List<Answer> answers = submit(query("q", 1, "ams"));
+        runFor(10);
+
+        assertThat(result(answers)).isEqualTo(Reasons.UNREACHABLE);
+    }
+
+    @Test
     void coresLostSinceThePlanAreNotUsed() {
         runFor(10);
         health.put("ams", 2000L);
