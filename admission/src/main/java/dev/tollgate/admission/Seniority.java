@@ -8,12 +8,13 @@ import dev.tollgate.model.Query;
  */
 final class Seniority {
     /** An ordinary query's value doubles by then, and then grows with the fourth power of its wait. */
-    private static final double DOUBLING_S = 170;
-    /** Sizes are multiples of the mean work. The gain grows between these two, so a giant cannot push out a crowd. */
-    private static final double LARGE = 6;
-
-    private static final double GIANT = 12.5;
-    private static final double SIZE_POWER = 2.5;
+    private static final double DOUBLING_S = 190;
+    /** The gain of the largest, over that of ordinary ones. It is bounded, so a giant cannot push out a crowd. */
+    private static final double LARGEST_GAIN = 7;
+    /** Half of that step is reached at this multiple of the mean work. */
+    private static final double LARGE = 11;
+    /** The step is about as blurred as real running times are about their plans. */
+    private static final double STEEPNESS = 5.5;
     /** The mean is taken over about this many of the latest queries. */
     private static final int MEMORY = 4096;
 
@@ -30,8 +31,9 @@ final class Seniority {
             return attempt.value;
         }
         double age = (now - attempt.arrivedAt) / (DOUBLING_S * Timeline.SECOND);
-        double size = meanWork > 0 ? Math.max(LARGE, Math.min(GIANT, work(attempt.query) / meanWork)) : LARGE;
-        return attempt.value * (1 + Math.pow(age, 4) * Math.pow(size / LARGE, SIZE_POWER));
+        double size = meanWork > 0 ? work(attempt.query) / meanWork : 0;
+        double gain = 1 + (LARGEST_GAIN - 1) / (1 + Math.pow(LARGE / size, STEEPNESS));
+        return attempt.value * (1 + Math.pow(age, 4) * gain);
     }
 
     private static double work(Query query) {

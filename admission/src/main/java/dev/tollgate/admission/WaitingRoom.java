@@ -21,6 +21,8 @@ final class WaitingRoom {
     private static final long LONGEST_NAP = 30 * Timeline.SECOND;
     /** A crowd naps longer, so that it costs about 100 looks a second. */
     private static final long NAP_PER_QUERY = 10 * Timeline.MILLISECOND;
+    /** The last naps of a wait are this many times shorter than the usual. */
+    private static final long LAST_NAPS = 12;
     /** After each look in vain, a query ignores releases for twice as long, up to a quarter of its nap. */
     private static final long FIRST_DEAF_TIME = 10 * Timeline.MILLISECOND;
 
@@ -82,7 +84,7 @@ final class WaitingRoom {
                     .limit(MOST_HOLDS)
                     .forEach(alarm -> holds.take(attempt, alarm.stock(), alarm.needed()));
         }
-        long nap = Math.max(SHORTEST_NAP, Math.min(Math.max(LONGEST_NAP, size() * NAP_PER_QUERY), waited / 2));
+        long nap = nap(waited, until - time.now());
         long deafTime = Math.min(nap / 4, FIRST_DEAF_TIME << Math.min(attempt.looks, 16));
         attempt.looks++;
         attempt.naps = List.of(
@@ -122,6 +124,12 @@ final class WaitingRoom {
             unfile(attempt);
             holds.giveBack(attempt);
         }
+    }
+
+    /** Its value is highest at the end of its wait, and the room may be gone at the last look, so naps shorten again. */
+    private long nap(long waited, long left) {
+        long usual = Math.min(Math.max(LONGEST_NAP, size() * NAP_PER_QUERY), waited / 2);
+        return Math.max(SHORTEST_NAP, Math.min(usual, Math.max(usual / LAST_NAPS, left / 2)));
     }
 
     /** Held room is idle room, so a query first tries its luck for a fifth of the time that it may wait. */

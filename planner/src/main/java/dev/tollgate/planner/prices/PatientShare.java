@@ -11,7 +11,7 @@ final class PatientShare {
     /** A query that can wait for this many turnovers counts as half patient. */
     private static final double HALF_TURNOVERS = 0.25;
     /** Of the usual headroom, what is kept even if all can wait, so that most need not. */
-    private static final double LEAST_HEADROOM = 0.15;
+    private static final double LEAST_HEADROOM = 0.3;
 
     private double seen;
     private double share;
