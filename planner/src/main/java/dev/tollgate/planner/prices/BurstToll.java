@@ -11,7 +11,7 @@ final class BurstToll {
     private static final double OVERBOOKING = 0.25;
 
     // A query is marginal if it would pay between these multiples of its value. The toll can move that far in a moment.
-    private static final double SURE = 0.5;
+    private static final double SURE = 0.6;
     private static final double HOPELESS = 3;
     /** With the burst over, little is unknown. */
     private static final double SURE_WHILE_SETTLING = 0.8;
@@ -46,7 +46,7 @@ final class BurstToll {
         untilS = rest.startS();
         double fill = paced ? 1 + OVERBOOKING * Math.sqrt(shareToCome) : 1;
         double free = fill * cores.total() - cores.used() * recent.stillHeldAfter(restS, cores.rentPerS());
-        clear(recent.bids(restS, rest.perS(), 0, cores.rentPerS()), waiting, rest.share() * free, cores);
+        clear(recent.bids(rest, cores.rentPerS()), waiting, rest.share() * free, cores);
     }
 
     void settle(List<Ask> waiting, double share, Cores cores, double heardAtS) {

@@ -84,9 +84,9 @@ final class Bursts {
     /** @param durationS for how long it is expected to run */
     void offered(Query query, double value, double durationS, double atS) {
         Ask ask = new Ask(query.cores(), durationS, value);
-        recent.add(ask);
         moveTo(atS);
         present.offered(ask);
+        recent.add(ask, detector.isFlowing());
     }
 
     void advance(Room room, double atS) {

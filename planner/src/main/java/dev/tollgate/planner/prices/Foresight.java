@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class Foresight {
     /** Of the work that the steady prices would admit between bursts. */
-    private static final double MOST_WORK_GIVEN_UP = 0.15;
+    private static final double MOST_WORK_GIVEN_UP = 0.12;
     /** The schedule lapses after this many periods with no burst. */
     private static final double PERIODS = 3;
     /** A burst that is this many slacks late has been left out. */
@@ -64,7 +64,7 @@ final class Foresight {
         perCore = 0;
         for (int i = 0; i < tolls.length; i++) {
             Burst burst = cycle.get(i);
-            tolls[i] = recent.bids(burst.lengthS(), burst.perS(), usualPerS, cores.rentPerS())
+            tolls[i] = recent.bidsAhead(burst, usualPerS, cores.rentPerS())
                     .clearingPrice(burst.share() * cores.total());
             perCore += tolls[i] / tolls.length;
         }

@@ -1,43 +1,47 @@
 package dev.tollgate.planner.prices;
 
-import java.util.ArrayList;
 import java.util.List;
 
-/** A cell's latest queries, as a sample of those to come. */
+/** A cell's latest queries, as samples of those to come. Those of bursts may be of another kind, and are kept apart. */
 final class RecentQueries {
-    private static final int SIZE = 512;
+    /** Most of the work is in a few queries, so it takes many to show it. */
+    private static final int USUAL_SIZE = 2048;
 
-    private final List<Ask> asks = new ArrayList<>();
-    private long seen;
+    private static final int CROWD_SIZE = 512;
+    /** Until bursts have brought this many, they are taken to be like the usual ones. */
+    private static final int LEAST_CROWD = 64;
 
-    void add(Ask ask) {
+    private final Sample usual = new Sample(USUAL_SIZE);
+    private final Sample crowd = new Sample(CROWD_SIZE);
+
+    void add(Ask ask, boolean inBurst) {
         if (ask.cores() > 0) {
-            int slot = (int) (seen++ % SIZE);
-            if (slot == asks.size()) {
-                asks.add(ask);
-            } else {
-                asks.set(slot, ask);
-            }
+            (inBurst ? crowd : usual).add(ask);
         }
     }
 
-    /** Those that would pay this rent. */
+    /** The usual ones that would pay this rent. */
     List<Ask> paying(double rentPerCoreS) {
-        return asks.stream().filter(ask -> ask.surplusPerCore(rentPerCoreS) > 0).toList();
+        return usual.asks().stream().filter(ask -> ask.surplusPerCore(rentPerCoreS) > 0).toList();
     }
 
-    /**
-     * What such queries will bid for the cores at the end of a stretch of time.
-     *
-     * @param perS the rate of arrivals in the stretch
-     * @param earlierPerS the rate before it, or 0 if those queries have been decided
-     */
-    Bids bids(double stretchS, double perS, double earlierPerS, double rentPerCoreS) {
+    /** What the queries of a burst will bid for the cores at its end. A short one pays only a part of the toll. */
+    Bids bids(Burst burst, double rentPerCoreS) {
+        List<Ask> asks = crowd.asks().size() < LEAST_CROWD ? usual.asks() : crowd.asks();
         Bids bids = new Bids();
         for (Ask ask : asks) {
-            double insideS = Math.min(ask.durationS(), stretchS);
-            double present = perS * insideS + earlierPerS * (ask.durationS() - insideS);
-            bids.add(ask.surplusPerCore(rentPerCoreS) * stretchS / insideS, ask.cores() * present / asks.size());
+            double exposure = Math.min(1, ask.durationS() / burst.lengthS());
+            bids.add(ask.surplusPerCore(rentPerCoreS) / exposure, ask.cores() * exposure * burst.queries() / asks.size());
+        }
+        return bids;
+    }
+
+    /** The same with the usual queries that will come before the burst and outlast it. */
+    Bids bidsAhead(Burst burst, double usualPerS, double rentPerCoreS) {
+        Bids bids = bids(burst, rentPerCoreS);
+        for (Ask ask : usual.asks()) {
+            double present = usualPerS * (ask.durationS() - burst.lengthS());
+            bids.add(ask.surplusPerCore(rentPerCoreS), ask.cores() * present / usual.asks().size());
         }
         return bids;
     }

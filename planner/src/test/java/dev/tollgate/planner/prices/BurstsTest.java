@@ -60,6 +60,16 @@ class BurstsTest {
     }
 
     @Test
+    void aBurstIsExpectedToBringTheKindOfQueriesThatTheLastDid() {
+        RecentQueries recent = new RecentQueries();
+        IntStream.range(0, 100).forEach(i -> recent.add(new Ask(1, 10, 1), true));
+        IntStream.range(0, 5000).forEach(i -> recent.add(new Ask(50, 10, 1), false));
+        Burst burst = new Burst(0, 1, 500, 1);
+        assertThat(recent.bids(burst, 0).clearingPrice(600)).isZero();
+        assertThat(recent.bidsAhead(burst, 1, 0).clearingPrice(600)).isEqualTo(1 / 50.0);
+    }
+
+    @Test
     void aBurstIsMeasuredAndSteadyTrafficIsNotOne() {
         BurstDetector detector = new BurstDetector();
         Random random = new Random(1);

@@ -18,7 +18,7 @@ class ForesightTest {
         for (int i = 0; i < 500; i++) {
             asks.add(new Ask(10 * Math.exp(random.nextGaussian()), 20 * Math.exp(0.7 * random.nextGaussian()), 1));
         }
-        asks.forEach(recent::add);
+        asks.forEach(ask -> recent.add(ask, false));
         foresight = new Foresight(recent);
         Burst first = new Burst(0, 1, 1000, 1);
         BurstSchedule schedule = BurstSchedule.of(List.of(first, first.later(100), first.later(200)));
@@ -51,6 +51,6 @@ class ForesightTest {
                 lost += toll > ask.value() ? ask.cores() * ask.durationS() : 0;
             }
         }
-        assertThat(lost / work).isBetween(0.1, 0.17);
+        assertThat(lost / work).isBetween(0.08, 0.14);
     }
 }
