@@ -6,6 +6,9 @@ import java.util.List;
 /** Remembers the bursts that mattered, and says from them when the next will come and how long one will last. */
 final class BurstCalendar {
     private static final int MEMORY = 32;
+    private static final int FEWEST_AT_RANDOM = 3;
+    /** After this many mean gaps with no burst, they are taken to have stopped. */
+    private static final double LONGEST_SILENCE = 5;
 
     // What is assumed of lengths before any burst: their median, and the variance of their logarithms.
     private static final double FIRST_LENGTH_S = 1.5;
@@ -33,6 +36,19 @@ final class BurstCalendar {
 
     BurstSchedule schedule() {
         return schedule;
+    }
+
+    /** The mean time between bursts, or 0 if that is not known. */
+    double gapS() {
+        return BurstSchedule.gapS(past);
+    }
+
+    /** How often bursts come, if they still do and keep to no schedule; otherwise 0. */
+    double unscheduledPerS(double nowS) {
+        boolean atRandom = schedule.cycle().isEmpty() && past.size() >= FEWEST_AT_RANDOM;
+        return atRandom && nowS - past.get(past.size() - 1).startS() < LONGEST_SILENCE * gapS()
+                ? (past.size() - 1) / (nowS - past.get(0).startS())
+                : 0;
     }
 
     /**

@@ -27,7 +27,7 @@ final class BurstDetector {
 
     private static final double OPENING_S = 0.1;
     /** A burst has stopped flowing once it has not proved itself for this many of its mean gaps. */
-    private static final double SILENT_GAPS = 20;
+    private static final double SILENT_GAPS = 30;
 
     /** How many of the burst's queries had come by a time. */
     private record Mark(double count, double offsetS) {

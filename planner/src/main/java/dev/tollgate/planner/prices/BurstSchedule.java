@@ -23,12 +23,12 @@ record BurstSchedule(double periodS, double slackS, double trust, List<Burst> cy
     /** Before any evidence, the odds that the last gap is a period. Those of a longer cycle fall with its cube. */
     private static final double FIRST_ODDS = 4;
     /** Below these odds, the bursts are taken to come at random. */
-    private static final double LEAST_ODDS = 2;
+    private static final double LEAST_ODDS = 3.5;
 
     /** @param past oldest first */
     static BurstSchedule of(List<Burst> past) {
         int last = past.size() - 1;
-        double gapS = last < 1 ? 0 : (past.get(last).startS() - past.get(0).startS()) / last;
+        double gapS = gapS(past);
         BurstSchedule best = NONE;
         double bestOdds = LEAST_ODDS;
         for (int cycle = 1; cycle <= last && gapS > 0; cycle++) {
@@ -47,6 +47,11 @@ record BurstSchedule(double periodS, double slackS, double trust, List<Burst> cy
             }
         }
         return best;
+    }
+
+    static double gapS(List<Burst> past) {
+        int last = past.size() - 1;
+        return last < 1 ? 0 : (past.get(last).startS() - past.get(0).startS()) / last;
     }
 
     /** The mean of the lags between bursts that are near this one. */

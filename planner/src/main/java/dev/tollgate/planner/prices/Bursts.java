@@ -26,7 +26,7 @@ final class Bursts {
     private final BurstCalendar calendar = new BurstCalendar();
     private final RecentQueries recent = new RecentQueries();
     private final BurstToll toll = new BurstToll(recent);
-    private final Foresight foresight = new Foresight(recent);
+    private final Foresight foresight = new Foresight(calendar, recent);
     private final PresentBurst present;
     private final Curves curves;
     private final BurstCurves burstCurves;
@@ -95,7 +95,7 @@ final class Bursts {
             solve(List.of(), 0);
         }
         if (skills.contains(Skill.FORESIGHT) && !detector.isBursting()) {
-            foresight.update(calendar.schedule(), cores, detector.usualPerS(), atS);
+            foresight.update(cores, detector.usualPerS(), atS);
         }
     }
 

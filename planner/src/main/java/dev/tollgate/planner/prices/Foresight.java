@@ -4,8 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes room ahead of bursts that keep to a schedule: a query pays the toll of each that it is likely to overlap. Room
- * that waits for a burst is idle, so a rebate on each second of a query's run bounds the work that is given up.
+ * Makes room ahead of bursts: a query pays the toll of each that it is likely to overlap, by their schedule or else by
+ * their mean rate. Room that waits for a burst is idle, so a rebate on each second of a query's run bounds the work
+ * that is given up.
  */
 final class Foresight {
     /** Of the work that the steady prices would admit between bursts. */
@@ -17,30 +18,34 @@ final class Foresight {
 
     private static final double LEAST_SLACK_S = 0.25;
     private static final int PHASES = 16;
-    private static final double SOLVES_A_PERIOD = 20;
+    private static final double SOLVES_A_GAP = 10;
 
     /** @param weight its toll over the mean one, times the chance that it comes */
     private record Expected(double startS, double lengthS, double weight) {}
 
+    private final BurstCalendar calendar;
     private final RecentQueries recent;
     private BurstSchedule schedule = BurstSchedule.NONE;
     private double solveAtS;
     private List<Expected> expected = List.of();
+    private double unscheduledPerS;
     private double slackS;
     private double perCore;
     /** In bursts a second. */
     private double rebate;
 
-    Foresight(RecentQueries recent) {
+    Foresight(BurstCalendar calendar, RecentQueries recent) {
+        this.calendar = calendar;
         this.recent = recent;
     }
 
-    void update(BurstSchedule latest, Cores cores, double usualPerS, double nowS) {
-        if (nowS >= solveAtS || !latest.equals(schedule)) {
-            schedule = latest;
-            solveAtS = nowS + schedule.periodS() / SOLVES_A_PERIOD;
+    void update(Cores cores, double usualPerS, double nowS) {
+        if (nowS >= solveAtS || !calendar.schedule().equals(schedule)) {
+            schedule = calendar.schedule();
+            solveAtS = nowS + calendar.gapS() / SOLVES_A_GAP;
             slackS = Math.max(LEAST_SLACK_S, schedule.slackS());
-            solve(cores, usualPerS);
+            unscheduledPerS = calendar.unscheduledPerS(nowS);
+            solve(unscheduledPerS > 0 ? List.of(Burst.mean(calendar.past())) : schedule.cycle(), cores, usualPerS);
         }
     }
 
@@ -58,31 +63,31 @@ final class Foresight {
         return Math.max(0, overlaps(durationS, nowS, begun) - rebate * durationS);
     }
 
-    private void solve(Cores cores, double usualPerS) {
-        List<Burst> cycle = schedule.cycle();
+    private void solve(List<Burst> cycle, Cores cores, double usualPerS) {
         double[] tolls = new double[cycle.size()];
         perCore = 0;
         for (int i = 0; i < tolls.length; i++) {
             Burst burst = cycle.get(i);
-            tolls[i] = recent.bidsAhead(burst, usualPerS, cores.rentPerS())
-                    .clearingPrice(burst.share() * cores.total());
+            tolls[i] =
+                    recent.bidsAhead(burst, usualPerS, cores.rentPerS()).clearingPrice(burst.share() * cores.total());
             perCore += tolls[i] / tolls.length;
         }
         double mean = perCore + cores.burstLevel();
         expected = new ArrayList<>();
-        for (int period = 1; period <= PERIODS; period++) {
+        for (int period = 1; period <= PERIODS && unscheduledPerS == 0; period++) {
             for (int i = 0; i < tolls.length; i++) {
                 Burst burst = cycle.get(i).later(period * schedule.periodS());
                 double weight = mean > 0 ? (tolls[i] + cores.burstLevel()) / mean : 1;
                 expected.add(new Expected(burst.startS(), burst.lengthS(), schedule.trust() * weight));
             }
         }
-        rebate = mean > 0 && !cycle.isEmpty() ? rebate(mean, cores.rentPerS()) : 0;
+        rebate = mean > 0 && !cycle.isEmpty()
+                ? rebate(mean, cores.rentPerS(), cycle.get(cycle.size() - 1).startS())
+                : 0;
     }
 
     /** The least with which the recent queries, started all through a period, lose no more work than they may. */
-    private double rebate(double tollPerCore, double rentPerCoreS) {
-        double fromS = schedule.cycle().get(schedule.cycle().size() - 1).startS();
+    private double rebate(double tollPerCore, double rentPerCoreS, double fromS) {
         Bids lostWork = new Bids();
         double work = 0;
         for (Ask ask : recent.paying(rentPerCoreS)) {
@@ -97,7 +102,7 @@ final class Foresight {
     }
 
     private double overlaps(double durationS, double nowS, boolean begun) {
-        double overlaps = 0;
+        double overlaps = unscheduledPerS * durationS;
         for (int i = 0; i < expected.size() && expected.get(i).startS() - nowS < 3 * (durationS + slackS); i++) {
             Expected burst = expected.get(i);
             double leadS = burst.startS() - nowS;

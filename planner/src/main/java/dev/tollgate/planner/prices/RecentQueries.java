@@ -22,7 +22,9 @@ final class RecentQueries {
 
     /** The usual ones that would pay this rent. */
     List<Ask> paying(double rentPerCoreS) {
-        return usual.asks().stream().filter(ask -> ask.surplusPerCore(rentPerCoreS) > 0).toList();
+        return usual.asks().stream()
+                .filter(ask -> ask.surplusPerCore(rentPerCoreS) > 0)
+                .toList();
     }
 
     /** What the queries of a burst will bid for the cores at its end. A short one pays only a part of the toll. */
@@ -31,7 +33,9 @@ final class RecentQueries {
         Bids bids = new Bids();
         for (Ask ask : asks) {
             double exposure = Math.min(1, ask.durationS() / burst.lengthS());
-            bids.add(ask.surplusPerCore(rentPerCoreS) / exposure, ask.cores() * exposure * burst.queries() / asks.size());
+            bids.add(
+                    ask.surplusPerCore(rentPerCoreS) / exposure,
+                    ask.cores() * exposure * burst.queries() / asks.size());
         }
         return bids;
     }
@@ -41,7 +45,9 @@ final class RecentQueries {
         Bids bids = bids(burst, rentPerCoreS);
         for (Ask ask : usual.asks()) {
             double present = usualPerS * (ask.durationS() - burst.lengthS());
-            bids.add(ask.surplusPerCore(rentPerCoreS), ask.cores() * present / usual.asks().size());
+            bids.add(
+                    ask.surplusPerCore(rentPerCoreS),
+                    ask.cores() * present / usual.asks().size());
         }
         return bids;
     }

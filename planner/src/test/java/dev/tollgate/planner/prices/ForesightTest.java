@@ -3,13 +3,17 @@ package dev.tollgate.planner.prices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Bursts of several times what fits have come at 0, 100 and 200 s. */
 class ForesightTest {
+    private static final Cores CORES = new Cores(2000, 1000, 0, 0);
+
     private final List<Ask> asks = new ArrayList<>();
+    private final BurstCalendar calendar = new BurstCalendar();
     private final Foresight foresight;
 
     ForesightTest() {
@@ -19,10 +23,8 @@ class ForesightTest {
             asks.add(new Ask(10 * Math.exp(random.nextGaussian()), 20 * Math.exp(0.7 * random.nextGaussian()), 1));
         }
         asks.forEach(ask -> recent.add(ask, false));
-        foresight = new Foresight(recent);
-        Burst first = new Burst(0, 1, 1000, 1);
-        BurstSchedule schedule = BurstSchedule.of(List.of(first, first.later(100), first.later(200)));
-        foresight.update(schedule, new Cores(2000, 1000, 0, 0), 3, 210);
+        foresight = new Foresight(calendar, recent);
+        burstsCameAt(0, 100, 200);
     }
 
     @Test
@@ -52,5 +54,21 @@ class ForesightTest {
             }
         }
         assertThat(lost / work).isBetween(0.08, 0.14);
+    }
+
+    @Test
+    void burstsAtRandomTimesChargeByTheSecondUntilTheyStop() {
+        burstsCameAt(213, 370, 411, 440, 655, 690);
+        assertThat(foresight.exposure(10, 700, false)).isPositive().isEqualTo(foresight.exposure(10, 760, false));
+        assertThat(foresight.exposure(20, 700, false)).isEqualTo(2 * foresight.exposure(10, 700, false));
+        foresight.update(CORES, 3, 1200);
+        assertThat(foresight.exposure(10, 1200, false)).isZero();
+    }
+
+    private void burstsCameAt(double... startsS) {
+        calendar.addAll(Arrays.stream(startsS)
+                .mapToObj(startS -> new Burst(startS, 1, 1000, 1))
+                .toList());
+        foresight.update(CORES, 3, startsS[startsS.length - 1] + 10);
     }
 }
