@@ -68,7 +68,13 @@ public final class LearnedPricing implements Pricing {
         census.offered(query, value, durationS);
         patient.offered(query, curves.scale());
         bursts.offered(query, value, durationS, atS);
-        if (value > 0 && slump.offered(value, census.usualValue(), bursts.usualPerS(), atS)) {
+        if (value > 0
+                && slump.offered(
+                        value,
+                        census.usualValue(),
+                        bursts.usualPerS(),
+                        curves.scale().memoryS(),
+                        atS)) {
             census.restartValues(slump.takeRun());
             peers.doubtValues(report(), atS);
             if (lastRoom != null) {

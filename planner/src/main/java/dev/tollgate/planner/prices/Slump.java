@@ -12,12 +12,24 @@ final class Slump {
 
     private static final double MEMORY_QUERIES = 200;
 
+    /** If dear queries come back within this many memories, cheap ones are still in their way. */
+    private static final double SOON_MEMORIES = 2;
+
+    private static final double GAPS_TO_OUTWAIT = 1.5;
+
     private double seen;
     private double dearShare;
     /** The share as it stood when the run began. */
     private double expectedShare;
 
     private double lastDearAtS;
+    /** What counted as dear until the last slump, and when that last came. */
+    private double goneValue = Double.POSITIVE_INFINITY;
+
+    private double goneAtS;
+    /** A pause that was taken for a slump is not taken for one again. */
+    private double patienceS;
+
     private boolean emptied;
     private int run;
     private double values;
@@ -32,7 +44,12 @@ final class Slump {
     record Run(int queries, double value, double logValue) {}
 
     /** Returns whether the slump is now proved. */
-    boolean offered(double value, double usualValue, double usualPerS, double nowS) {
+    boolean offered(double value, double usualValue, double usualPerS, double memoryS, double nowS) {
+        if (value >= goneValue) {
+            double gapS = nowS - goneAtS;
+            patienceS = gapS < SOON_MEMORIES * memoryS ? GAPS_TO_OUTWAIT * gapS : 0;
+            goneValue = Double.POSITIVE_INFINITY;
+        }
         boolean dear = value >= CHEAP * usualValue;
         dearShare += Math.max(1 / MEMORY_QUERIES, 1 / ++seen) * ((dear ? 1 : 0) - dearShare);
         if (dear) {
@@ -45,8 +62,14 @@ final class Slump {
         run++;
         values += value;
         logValues += Math.log(value);
-        double due = emptied ? run : Math.min(run, usualPerS * (nowS - lastDearAtS));
-        return due * expectedShare >= MISSING;
+        double due = emptied ? run : Math.min(run, usualPerS * (nowS - lastDearAtS - patienceS));
+        if (due * expectedShare < MISSING) {
+            return false;
+        }
+        goneValue = CHEAP * usualValue;
+        goneAtS = lastDearAtS;
+        patienceS = 0;
+        return true;
     }
 
     /** Nothing runs anywhere, so the dear queries have been gone for as long as any of them took. */

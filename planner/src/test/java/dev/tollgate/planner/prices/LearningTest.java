@@ -67,15 +67,15 @@ class LearningTest {
     void aFloodOfCheapQueriesIsNoSlumpUnlessTheEstateHasEmptied() {
         Slump slump = new Slump();
         for (int i = 0; i < 1000; i++) {
-            assertThat(slump.offered(1, 1, 10, i / 10.0)).isFalse();
+            assertThat(slump.offered(1, 1, 10, 60, i / 10.0)).isFalse();
         }
         for (int i = 0; i < 5000; i++) {
-            assertThat(slump.offered(0.01, 1, 10, 100.5)).isFalse();
+            assertThat(slump.offered(0.01, 1, 10, 60, 100.5)).isFalse();
         }
 
         slump.estateIsEmpty();
 
-        assertThat(slump.offered(0.01, 1, 10, 100.5)).isTrue();
+        assertThat(slump.offered(0.01, 1, 10, 60, 100.5)).isTrue();
         assertThat(slump.takeRun().value()).isCloseTo(0.01, withinPercentage(0.1));
     }
 
@@ -93,11 +93,24 @@ class LearningTest {
     }
 
     @Test
+    void dearQueriesThatPauseEachMinuteFoolItOnlyOnce() {
+        Slump slump = new Slump();
+        int slumps = 0;
+        for (int i = 0; i < 6000; i++) {
+            if (slump.offered(i % 600 < 150 ? 30 : 1, 10, 10, 60, i / 10.0)) {
+                slump.takeRun();
+                slumps++;
+            }
+        }
+        assertThat(slumps).isEqualTo(1);
+    }
+
+    @Test
     void rareDearQueriesAreNotMissedBetweenTwoOfThem() {
         Slump slump = new Slump();
         Random random = new Random(1);
         for (int i = 0; i < 20_000; i++) {
-            assertThat(slump.offered(random.nextInt(20) == 0 ? 1000 : 1, 14, 10, i / 10.0))
+            assertThat(slump.offered(random.nextInt(20) == 0 ? 1000 : 1, 14, 10, 60, i / 10.0))
                     .isFalse();
         }
     }
