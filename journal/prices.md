@@ -104,6 +104,74 @@ Two of these looked like small gains, and lost on other traces. Pooling took `da
 `hubs-2` from 10.6 to 11.3. The slower overruns took `drift-2` from 1.05 to 1.09. The barrier gave back on `day-2` what it had gained.
 The slack in the bill cannot be traded for admissions.
 
+### A third try
+
+Each figure here is a mean over seeds 2 to 7 of `day`, or 2 to 8 of `tail`, which cuts the noise to about 0.003 and 0.002. The
+harness and all these options are in commit b983b1e.
+
+We began by sorting the refusals by size. 6% of them on `day`, and 9% on `tail`, were small queries that met a site in a
+moment when it was quite full. The rest were near the threshold, where an error costs little.
+
+| design | day | tail |
+| --- | --- | --- |
+| as it stood | 0.958 | 0.233 |
+| room is not held 0.15 s longer, which no cluster can do | 0.938 | 0.232 |
+| a second look at `no_capacity`, for 0.3 s or 0.5 s | 0.947, 0.943 | 0.227, 0.224 |
+| at 0.5 s, and also at `congested` within 20% of the threshold | 0.933 | 0.224 |
+| long queries meet the wall at a smoothed fill | 0.946 | 0.232 |
+| a floor on the rent, solved from a histogram of the offered work | 0.968 | 0.233 |
+| long queries pay a slower level | 0.963 | 0.254 |
+| a narrow barrier at the very top | 0.983 | 0.265 |
+| **the second look, the smoothed fill, and refitted constants** | 0.906 | 0.217 |
+
+These were tried on top of the last row, or of one near it. Each figure is the change in the refusals.
+
+| idea | day | tail |
+| --- | --- | --- |
+| the level follows the trend in the region's arrivals | -0.6 to +0.3% | -1% |
+| long queries pay by the region's and the estate's fill to come | -0.3% | -0.5% |
+| both, and the floor | 0% | -1.9% |
+| a second look of 1.5 s | -1.3% | -3% |
+| a barrier that steers placements, but does not count toward the threshold | +1.5 to +7% | +2 to +9% |
+| other weights on walls and links for steering alone | within 0.7% | within 0.7% |
+| levels fall twice, or half, as fast as they rise | +1 to +1.5% | +2% |
+
+**The second look lasts only as long as news of a release can take**, about 0.6 s at 12 sites. It also cures a wrong answer: a site
+that another cell had just released was refused 7 times in 12. A longer one would have met the target on `tail`, but it is waiting
+for room, which such a query did not ask for. At first 0.5% of queries could have one. On `ocean`, where they rarely help, that raised
+the p99 wait from 321 to 394 ms, so the share is 0.25%. Waking those queries every 50 ms, or holding room for them, gained nothing.
+
+**The barrier was a wrong guess.** We expected that moving work off a nearly full site would keep it open for small queries. It
+made `no_capacity` up to twice as common, probably because it used up the links by which they would have escaped.
+
+**The evolution strategy** ran twice, with 42 and 29 constants, 28 traces of eight or nine shapes, and about 35 generations of paired runs.
+It gained about 2%, and then wandered. Its walls were too low for `replay`, where news is late: raising the sites' by a quarter, and
+charging short queries more of the links', took `tail` from 0.229 to 0.223 over 12 seeds, and cost `day` 0.004.
+
+Seed 1 was then scored: `day` 0.865, and `tail` 0.203, which still misses 0.20. The three ideas that gain 1.9% together might
+close that. We left them out, since they add a histogram and a trend, gain nothing on `day`, and give up 0.7 points of work.
+
+### Traffic unlike our own
+
+We bent the basic generator in 22 ways, and ran each once in `replay`, after the constants were fixed.
+
+| traffic | gap closed | work, over `cheapest`'s |
+| --- | --- | --- |
+| loads of 0.6 to 0.8 | 95 to 100% | 103 to 109% |
+| unequal sites; a line of sites; links a fifth, or ten times, as wide | 85 to 98% | 95 to 108% |
+| Pareto sizes or durations | 89 to 100% | 101 to 114% |
+| values by tenant over three decades; 2% at a value of 100 | 86 to 99% | 95 to 105% |
+| estimates that are biased, noisy, or one constant | 85 to 92% | 108% |
+| every query `single_site` | 81% | 104% |
+| 200 queries a minute, each ten times as large | 75% | 97% |
+| value grows as work^0.7 | 79% | 110% |
+| value is the planned work | **59%** | 112% |
+| `tail` at a load of 2 | 97% | **88%** |
+
+When value is the planned work, no query looks better than another, while hindsight picks those that end early. With no headroom at all,
+refusals there fall only from 11.6% to 10.9%. At a load of 2, that would just reach 90% of the work, for 7% more refusals. Fifteen
+changes of constants on nine of these traces found none that helped them all.
+
 ## What each part is worth
 
 In `replay`, with three cells, before pacing:
@@ -127,11 +195,7 @@ Here end times gain nothing that stands out from the noise. They are the first t
 | The throughput benchmark: batches looked like bursts many times a second. | A burst must outweigh 0.3 s of the usual traffic, and ask for 2% of the cores. |
 | A fault run: a new leader took the backlog of its election for a burst, and refused most of it. | No burst is detected in a leader's first 3 s. |
 | A real engine: after a few tiny queries, three cents of transfer kept a large one from an idle site. | One ordinary hop costs at most 0.4 of a query's own value. |
-| A live run: minutes after a spell of very high values, a nearly empty estate refused half of the ordinary queries. | When the last 200 values are clearly lower than the usual, the levels of resources with room fall 30 times as fast. |
-
-A level could fall by at most e in two minutes. In the three minutes after a spell at 1,000 times the value, `day` refused 68%, 45% and 29%,
-and now refuses 19%, 4% and 2%. After one at 10^9 it refused 99%, 97% and 95%, and now 43%, 6% and 3%. Both conditions are needed, we reasoned:
-a flood of cheap queries must not bring down the price of a full site, nor the lull between two bursts that of a hot one.
+| A live run: minutes after a spell of very high values, a nearly empty estate refused half of the ordinary queries. | See [slumps](slumps.md). |
 
 ## After a failover
 
