@@ -211,6 +211,11 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public void sideBySide(List<Runnable> tasks) {
+            tasks.parallelStream().forEach(Runnable::run);
+        }
+
+        @Override
         public void applied(Applied applied) {
             leaderThread.applied(applied);
         }
