@@ -20,6 +20,10 @@ import java.util.function.BiConsumer;
  */
 final class Lane implements Connections.User {
     private static final int FLIGHTS_PER_MS_OF_GATHERING = 16;
+
+    /** Past this, gathering grows steeply, or a slow cell would soon hold every connection and delay even its 429s. */
+    private static final int MANY_FLIGHTS = 80;
+
     private static final int EAGER_GATHERING_MS = 4;
     private static final int MAX_BATCH_OPS = 1000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -54,8 +58,8 @@ final class Lane implements Connections.User {
             return;
         }
         int gatherMs = switch (batching) {
-            case ADAPTIVE -> flights / FLIGHTS_PER_MS_OF_GATHERING;
-            case ALWAYS -> Math.max(EAGER_GATHERING_MS, flights / FLIGHTS_PER_MS_OF_GATHERING);
+            case ADAPTIVE -> gatheringMs(flights);
+            case ALWAYS -> Math.max(EAGER_GATHERING_MS, gatheringMs(flights));
             case NEVER -> 0;
         };
         if (gatherMs > 0) {
@@ -101,6 +105,11 @@ final class Lane implements Connections.User {
             call.sentUs = ClientClock.micros();
             replies.accept(call, Reply.none(why));
         }
+    }
+
+    static int gatheringMs(int flights) {
+        int excess = Math.max(0, flights - MANY_FLIGHTS);
+        return (flights + excess * excess / 2) / FLIGHTS_PER_MS_OF_GATHERING;
     }
 
     private HttpRequest batch(List<Call> calls) {

@@ -13,6 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchingTest extends ClientRig {
     @Test
+    void aLaneSpreadsItsConnectionsOverTheWaitsOfASlowCell() {
+        assertThat(Lane.gatheringMs(15)).isZero();
+        assertThat(Lane.gatheringMs(80)).isEqualTo(5);
+        assertThat(IntStream.range(0, 128).map(Lane::gatheringMs).sum()).isGreaterThan(1500);
+    }
+
+    @Test
     void lightTrafficIsNeverBatched() {
         TollgateClient client = client();
         IntStream.range(0, 10).forEach(i -> client.blocking().submit(query("q" + i)));

@@ -70,12 +70,13 @@ public final class Switchboard implements Agent.Network {
     /** Answers exactly once, on any thread, by the deadline. */
     public void ask(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
         CellRoute route = routes.get(cell);
+        long nowMs = Monotonic.millis();
         // A query that may wait stays open for long, which says nothing about the cell's speed.
         if (!(request instanceof Request.Submit submit && submit.query().maxWaitS() == 0)) {
             route.call(request, null, deadline, reply -> done.accept(reply.answer()));
-        } else if (route.throttle.enter(Monotonic.millis())) {
+        } else if (route.throttle.enter(nowMs)) {
             route.call(request, null, deadline, reply -> {
-                route.throttle.leave(reply.answer(), Monotonic.millis());
+                route.throttle.leave(reply.answer(), nowMs, Monotonic.millis());
                 done.accept(reply.answer());
             });
         } else {

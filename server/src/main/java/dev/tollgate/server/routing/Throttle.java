@@ -4,7 +4,10 @@ import dev.tollgate.admission.Answer;
 
 /**
  * Refuses new queries at this node while a cell is behind, so that the excess costs the cell nothing, and renewals
- * queue behind about a second of queries at most. One large batch, or an election at a modest rate, passes untouched.
+ * queue behind little. One large batch, or an election at a modest rate, passes untouched.
+ *
+ * <p>The node may have a second's worth of the cell's answers open. While even the quickest answers are slow, they
+ * have stood in a queue, and that allowance shrinks. Answers that are slow for their own reasons never shrink it.
  */
 final class Throttle {
     static final int ALWAYS_OPEN = 200;
@@ -12,12 +15,25 @@ final class Throttle {
     private static final long SLOT_MS = 100;
     private static final int SLOTS_A_SECOND = 10;
     private static final long PATIENCE_MS = 1000;
+    private static final long PATIENCE_WITH_A_QUEUE_MS = 400;
     private static final long AFTER_REFUSAL_MS = 20;
+    private static final long TOLERATED_QUEUE_MS = 250;
+    private static final long MOST_ALLOWANCE_MS = 1000;
+    private static final long REGAINED_IN_A_SLOT_MS = 50;
+    private static final double KEPT_IN_A_SLOT = 0.8;
+    private static final long UNKNOWN = Integer.MAX_VALUE;
 
     private final int[] decidedBySlot = new int[SLOTS_A_SECOND];
     private long slot;
     private int decidedInLastSecond;
     private int open;
+    private long quickestInSlotMs = UNKNOWN;
+
+    /** The quickest answer since this node last had too few open to be the cause of a queue. */
+    private long pathMs = UNKNOWN;
+
+    private long allowanceMs = MOST_ALLOWANCE_MS;
+    private boolean queueing;
     private long behindSinceMs;
     private long lastBehindMs = Long.MIN_VALUE / 2;
     private long refusedAtMs = Long.MIN_VALUE / 2;
@@ -25,12 +41,12 @@ final class Throttle {
     /** If it returns true, call {@link #leave} with the answer. */
     synchronized boolean enter(long nowMs) {
         moveTo(nowMs);
-        boolean behind = open >= Math.max(ALWAYS_OPEN, decidedInLastSecond);
+        boolean behind = open >= Math.max(ALWAYS_OPEN, decidedInLastSecond * allowanceMs / 1000);
         if (behind) {
             behindSinceMs = nowMs - lastBehindMs > PATIENCE_MS / 2 ? nowMs : behindSinceMs;
             lastBehindMs = nowMs;
         }
-        if ((behind && nowMs - behindSinceMs > PATIENCE_MS)
+        if ((behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
                 || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS)) {
             return false;
         }
@@ -38,7 +54,7 @@ final class Throttle {
         return true;
     }
 
-    synchronized void leave(Answer answer, long nowMs) {
+    synchronized void leave(Answer answer, long enteredMs, long nowMs) {
         moveTo(nowMs);
         open--;
         if (answer instanceof Answer.Overloaded) {
@@ -46,11 +62,30 @@ final class Throttle {
         } else {
             decidedBySlot[Math.floorMod(slot, SLOTS_A_SECOND)]++;
             decidedInLastSecond++;
+            quickestInSlotMs = Math.min(quickestInSlotMs, nowMs - enteredMs);
         }
+    }
+
+    private void reviewAllowance() {
+        if (quickestInSlotMs == UNKNOWN) {
+            return;
+        }
+        pathMs = open < ALWAYS_OPEN ? quickestInSlotMs : Math.min(pathMs, quickestInSlotMs);
+        long toleratedMs = TOLERATED_QUEUE_MS + 2 * pathMs;
+        queueing = quickestInSlotMs > toleratedMs;
+        allowanceMs = Math.min(
+                MOST_ALLOWANCE_MS,
+                queueing
+                        ? Math.max(toleratedMs, (long) (KEPT_IN_A_SLOT * allowanceMs))
+                        : allowanceMs + REGAINED_IN_A_SLOT_MS);
+        quickestInSlotMs = UNKNOWN;
     }
 
     private void moveTo(long nowMs) {
         long present = Math.floorDiv(nowMs, SLOT_MS);
+        if (present > slot) {
+            reviewAllowance();
+        }
         for (slot = Math.max(slot, present - SLOTS_A_SECOND); slot < present; ) {
             int index = Math.floorMod(++slot, SLOTS_A_SECOND);
             decidedInLastSecond -= decidedBySlot[index];

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Leader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,25 +26,51 @@ class ThrottleTest {
 
     @Test
     void keepsACellBusyAndItsQueueShortAtThreeTimesItsRate() {
-        int open = 0;
+        Queue<Long> open = new ArrayDeque<>();
         int decided = 0;
+        long longestLateWaitMs = 0;
         for (long ms = 0; ms < 10_000; ms++) {
             for (int offer = 0; offer < 6; offer++) {
-                open += throttle.enter(ms) ? 1 : 0;
+                if (throttle.enter(ms)) {
+                    open.add(ms);
+                }
             }
-            for (int answer = 0; answer < 2 && open > 0; answer++, open--, decided++) {
-                throttle.leave(DECIDED, ms);
+            for (int answer = 0; answer < 2 && !open.isEmpty(); answer++, decided++) {
+                longestLateWaitMs = ms < 5000 ? 0 : Math.max(longestLateWaitMs, ms - open.element());
+                throttle.leave(DECIDED, open.remove(), ms);
             }
         }
 
         assertThat(decided).isEqualTo(20_000);
-        assertThat(open).isLessThanOrEqualTo(2000);
+        assertThat(longestLateWaitMs).isLessThan(500);
+    }
+
+    @Test
+    void refusesNothingOnceUnderWayIfAnswersAreSlowWithoutAQueue() {
+        for (int quickest : new int[] {10, 600}) {
+            Throttle fresh = new Throttle();
+            Map<Long, List<Long>> enteredByAnswer = new HashMap<>();
+            for (long ms = 0; ms < 10_000; ms++) {
+                for (int waitMs : new int[] {quickest, 650, 650, 650, 650}) {
+                    boolean entered = fresh.enter(ms);
+                    assertThat(entered || ms < 3000).isTrue();
+                    if (entered) {
+                        enteredByAnswer
+                                .computeIfAbsent(ms + waitMs, due -> new ArrayList<>())
+                                .add(ms);
+                    }
+                }
+                for (long enteredMs : enteredByAnswer.getOrDefault(ms, List.of())) {
+                    fresh.leave(DECIDED, enteredMs, ms);
+                }
+            }
+        }
     }
 
     @Test
     void heedsALeadersRefusalForAMoment() {
         IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter(0));
-        throttle.leave(Leader.OVERLOADED, 5);
+        throttle.leave(Leader.OVERLOADED, 0, 5);
 
         assertThat(throttle.enter(6)).isFalse();
         assertThat(throttle.enter(100)).isTrue();
