@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * is thrown away if those before it have noticeably changed the room that it uses.
  */
 final class Drafts {
-    private static final int PLANNERS = 4;
+    private static final int PLANNERS = 8;
 
     /** Fewer are not worth waking other threads for. */
     private static final int FEWEST = 32;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Any thread may use it. Forgetting is always safe.
  */
 final class Absences {
-    private static final int SLOTS = 1 << 16;
+    private static final int SLOTS = 1 << 18;
 
     private final AtomicReferenceArray<@Nullable Object> slots = new AtomicReferenceArray<>(SLOTS);
 
