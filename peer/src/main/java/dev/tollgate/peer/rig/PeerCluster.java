@@ -86,7 +86,7 @@ public final class PeerCluster implements AutoCloseable {
     private ProcessBuilder command(Node decider) {
         List<String> command =
                 new ArrayList<>(List.of(Jvm.java(), "-Dtollgate.attached=true", "-Djava.io.tmpdir=" + cluster.dir()));
-        command.addAll(Jvm.arguments(DECIDER_ROLE, DeciderProcess.class.getName()));
+        command.addAll(Jvm.arguments(DECIDER_ROLE, deciders.size(), DeciderProcess.class.getName()));
         command.add(layout.config(decider.name()).toString());
         command.add(settingsFile(decider).toString());
         return new ProcessBuilder(command);

@@ -61,7 +61,7 @@ public enum Row {
     }
 
     private static void peak(Trial trial) {
-        oneCell(trial, 60_000, Batching.ALWAYS);
+        oneCell(trial, 80_000, Batching.ALWAYS);
         trial.window = 4000;
     }
 

@@ -36,37 +36,42 @@ public final class Jvm {
         return !cramped() && nodes <= CORES;
     }
 
-    /** The options, the class path and the main class. */
-    static List<String> arguments(String role) {
-        return arguments(role, MAIN_CLASS);
+    /** The options, the class path and the main class, on a machine that runs so many replicas. */
+    static List<String> arguments(String role, long replicas) {
+        return arguments(role, replicas, MAIN_CLASS);
     }
 
-    public static List<String> arguments(String role, String mainClass) {
-        List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
-        arguments.addAll(SHALLOW_INLINING);
-        arguments.addAll(tuning(role));
-        Stream.of("TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
+    public static List<String> arguments(String role, long replicas, String mainClass) {
+        List<String> given = Stream.of(
+                        "TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
                 .map(variable -> System.getenv().getOrDefault(variable, "").strip())
                 .filter(options -> !options.isEmpty())
-                .forEach(options -> arguments.addAll(List.of(options.split("\\s+"))));
+                .flatMap(options -> Stream.of(options.split("\\s+")))
+                .toList();
+        List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
+        arguments.addAll(SHALLOW_INLINING);
+        arguments.addAll(tuning(role, replicas, given));
+        arguments.addAll(given);
         arguments.addAll(List.of("-cp", classPath(), mainClass));
         return arguments;
     }
 
-    private static List<String> tuning(String role) {
+    private static List<String> tuning(String role, long replicas, List<String> given) {
         if (role.equals("worker")) {
             return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=1");
         }
         if (cramped()) {
             return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m");
         }
-        return role.equals("replica")
-                ? List.of(
-                        "-XX:+UseG1GC",
-                        "-XX:MaxGCPauseMillis=20",
-                        "-Xms256m",
-                        "-XX:ActiveProcessorCount=" + Math.min(CORES, 8))
-                : List.of("-XX:+UseSerialGC", "-Xms96m", "-XX:ActiveProcessorCount=2");
+        List<String> tuning = new ArrayList<>(Heap.hugePages());
+        if (role.equals("replica")) {
+            tuning.addAll(List.of(
+                    "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ActiveProcessorCount=" + Math.min(CORES, 8)));
+            tuning.addAll(Heap.ofReplica(Heap.machineMb(), replicas, given));
+        } else {
+            tuning.addAll(List.of("-XX:+UseSerialGC", "-Xms96m", "-XX:ActiveProcessorCount=2"));
+        }
+        return tuning;
     }
 
     private static String classPath() {

@@ -128,12 +128,13 @@ final class Processes {
         command.add(mark(node)); // First, since Java reads only the start of a long command line.
         command.add("-D" + Lifetime.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
         command.add("-Djava.io.tmpdir=" + folder.scratch(node.name()));
-        command.addAll(Jvm.arguments(node.role()));
+        List<Node> serving = ClusterFile.read(folder.root()).serving();
+        long replicas =
+                serving.stream().filter(one -> one.role().equals("replica")).count();
+        command.addAll(Jvm.arguments(node.role(), replicas));
         command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
         command.addAll(List.of("--config", folder.config(node.name()).toString()));
-        if (node.serves()
-                && !Jvm.affordsRehearsals(
-                        ClusterFile.read(folder.root()).serving().size())) {
+        if (node.serves() && !Jvm.affordsRehearsals(serving.size())) {
             command.add("--no-rehearsal");
         }
         return command;
