@@ -84,7 +84,7 @@ final class WaitingRoom {
                     .limit(MOST_HOLDS)
                     .forEach(alarm -> holds.take(attempt, alarm.stock(), alarm.needed()));
         }
-        long nap = nap(waited, until - time.now());
+        long nap = nap(waited, until - time.now(), size());
         long deafTime = Math.min(nap / 4, FIRST_DEAF_TIME << Math.min(attempt.looks, 16));
         attempt.looks++;
         attempt.naps = List.of(
@@ -127,8 +127,8 @@ final class WaitingRoom {
     }
 
     /** Its value is highest at the end of its wait, and the room may be gone at the last look, so naps shorten again. */
-    private long nap(long waited, long left) {
-        long usual = Math.min(Math.max(LONGEST_NAP, size() * NAP_PER_QUERY), waited / 2);
+    static long nap(long waited, long left, int crowd) {
+        long usual = Math.min(Math.max(LONGEST_NAP, crowd * NAP_PER_QUERY), waited / 2);
         return Math.max(SHORTEST_NAP, Math.min(usual, Math.max(usual / LAST_NAPS, left / 2)));
     }
 

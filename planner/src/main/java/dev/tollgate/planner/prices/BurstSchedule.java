@@ -18,8 +18,6 @@ record BurstSchedule(double periodS, double slackS, double trust, List<Burst> cy
     private static final double NEAR = 0.25;
     /** Even on a schedule, this share of the bursts is no part of it. */
     private static final double STRAYS = 0.1;
-    /** How much more a burst says of one of its own size than of others. */
-    private static final double SIZE_POWER = 3;
     /** Before any evidence, the odds that the last gap is a period. Those of a longer cycle fall with its cube. */
     private static final double FIRST_ODDS = 4;
     /** Below these odds, the bursts are taken to come at random. */
@@ -79,7 +77,9 @@ record BurstSchedule(double periodS, double slackS, double trust, List<Burst> cy
                 double foretold = 0;
                 double byChance = 0;
                 for (Burst other : past) {
-                    double alike = Math.pow(Burst.likeness(burst.queries(), other.queries()), SIZE_POWER);
+                    // A burst says far more of one of its own size than of others.
+                    double likeness = Burst.likeness(burst.queries(), other.queries());
+                    double alike = likeness * likeness * likeness;
                     foretold += other.startS() < burst.startS() ? alike * density(beforeS - other.startS(), slackS) : 0;
                     byChance += alike / past.size() / gapS;
                 }

@@ -19,6 +19,7 @@ final class Foresight {
     private static final double LEAST_SLACK_S = 0.25;
     private static final int PHASES = 16;
     private static final double SOLVES_A_GAP = 10;
+    private static final double SHORTEST_SOLVE_PERIOD_S = 2;
 
     /** @param weight its toll over the mean one, times the chance that it comes */
     private record Expected(double startS, double lengthS, double weight) {}
@@ -42,7 +43,7 @@ final class Foresight {
     void update(Cores cores, double usualPerS, double nowS) {
         if (nowS >= solveAtS || !calendar.schedule().equals(schedule)) {
             schedule = calendar.schedule();
-            solveAtS = nowS + calendar.gapS() / SOLVES_A_GAP;
+            solveAtS = nowS + Math.max(SHORTEST_SOLVE_PERIOD_S, calendar.gapS() / SOLVES_A_GAP);
             slackS = Math.max(LEAST_SLACK_S, schedule.slackS());
             unscheduledPerS = calendar.unscheduledPerS(nowS);
             solve(unscheduledPerS > 0 ? List.of(Burst.mean(calendar.past())) : schedule.cycle(), cores, usualPerS);
@@ -92,13 +93,14 @@ final class Foresight {
         double work = 0;
         for (Ask ask : recent.paying(rentPerCoreS)) {
             double affordable = ask.surplusPerCore(rentPerCoreS) / tollPerCore;
-            work += ask.cores() * ask.durationS();
+            work += ask.work();
             for (int phase = 0; phase < PHASES; phase++) {
                 double overlaps = overlaps(ask.durationS(), fromS + (phase + 0.5) / PHASES * schedule.periodS(), false);
-                lostWork.add((overlaps - affordable) / ask.durationS(), ask.cores() * ask.durationS() / PHASES);
+                lostWork.add((overlaps - affordable) / ask.durationS(), ask.work() / PHASES);
             }
         }
-        return lostWork.clearingPrice(MOST_WORK_GIVEN_UP * work);
+        // Where the rent alone refuses much of the work, little more can be spared.
+        return lostWork.clearingPrice(MOST_WORK_GIVEN_UP * work * Math.pow(work / recent.usualWork(), 2));
     }
 
     private double overlaps(double durationS, double nowS, boolean begun) {

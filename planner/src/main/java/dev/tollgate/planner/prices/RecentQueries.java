@@ -27,6 +27,11 @@ final class RecentQueries {
                 .toList();
     }
 
+    /** In core-seconds, of all the usual ones. */
+    double usualWork() {
+        return usual.asks().stream().mapToDouble(Ask::work).sum();
+    }
+
     /** What the queries of a burst will bid for the cores at its end. A short one pays only a part of the toll. */
     Bids bids(Burst burst, double rentPerCoreS) {
         List<Ask> asks = crowd.asks().size() < LEAST_CROWD ? usual.asks() : crowd.asks();
@@ -58,7 +63,7 @@ final class RecentQueries {
         double now = 0;
         for (Ask ask : paying(rentPerCoreS)) {
             later += ask.cores() * Math.max(0, ask.durationS() - seconds);
-            now += ask.cores() * ask.durationS();
+            now += ask.work();
         }
         return now > 0 ? later / now : 1;
     }

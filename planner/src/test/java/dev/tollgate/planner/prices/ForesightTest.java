@@ -43,26 +43,34 @@ class ForesightTest {
     }
 
     @Test
-    void littleWorkIsGivenUp() {
-        double work = 0;
-        double lost = 0;
-        for (Ask ask : asks) {
-            for (double nowS = 202; nowS < 300; nowS++) {
-                double toll = foresight.exposure(ask.durationS(), nowS, false) * foresight.perCore() * ask.cores();
-                work += ask.cores() * ask.durationS();
-                lost += toll > ask.value() ? ask.cores() * ask.durationS() : 0;
-            }
-        }
-        assertThat(lost / work).isBetween(0.08, 0.14);
-    }
-
-    @Test
     void burstsAtRandomTimesChargeByTheSecondUntilTheyStop() {
         burstsCameAt(213, 370, 411, 440, 655, 690);
         assertThat(foresight.exposure(10, 700, false)).isPositive().isEqualTo(foresight.exposure(10, 760, false));
         assertThat(foresight.exposure(20, 700, false)).isEqualTo(2 * foresight.exposure(10, 700, false));
         foresight.update(CORES, 3, 1200);
         assertThat(foresight.exposure(10, 1200, false)).isZero();
+    }
+
+    @Test
+    void littleWorkIsGivenUpAndLessWhereTheRentRefusesMuch() {
+        assertThat(shareOfWorkLost(0)).isBetween(0.08, 0.14);
+        foresight.update(new Cores(2000, 1000, 1e-3, 0), 3, 250);
+        assertThat(shareOfWorkLost(1e-3)).isBetween(0.01, 0.06);
+    }
+
+    private double shareOfWorkLost(double rentPerCoreS) {
+        double work = 0;
+        double lost = 0;
+        for (Ask ask : asks) {
+            double surplus = ask.surplusPerCore(rentPerCoreS);
+            for (double nowS = 202; nowS < 300 && surplus > 0; nowS++) {
+                work += ask.work();
+                lost += foresight.exposure(ask.durationS(), nowS, false) * foresight.perCore() > surplus
+                        ? ask.work()
+                        : 0;
+            }
+        }
+        return lost / work;
     }
 
     private void burstsCameAt(double... startsS) {
