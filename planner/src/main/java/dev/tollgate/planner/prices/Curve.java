@@ -59,7 +59,8 @@ final class Curve {
     /** See {@link Endings#unusual}, by horizon. */
     final double[] endings = new double[Endings.HORIZONS.length];
 
-    private double recentFill;
+    /** Unknown to a new leader, which must not take a full site for one that has just filled. */
+    private double recentFill = Double.NaN;
 
     double rentGrowth = 1;
     double usualFill = 1;
@@ -88,7 +89,8 @@ final class Curve {
      * @param longestS the most that it may take to follow
      */
     void learn(double fill, double elapsedS, double memoryS, double longestS) {
-        recentFill += Math.min(1, elapsedS / (RECENT_MEMORIES * memoryS)) * (fill - recentFill);
+        double recentStep = Math.min(1, elapsedS / (RECENT_MEMORIES * memoryS));
+        recentFill = Double.isNaN(recentFill) ? fill : recentFill + recentStep * (fill - recentFill);
         double step = elapsedS / Math.min(form.learningMemories() * memoryS, longestS);
         level += Math.min(LARGEST_STEP, step) * (price(fill, memoryS) - level);
         level = Math.min(level, HIGHEST_LEVEL * wallHeight / memoryS);
@@ -113,7 +115,9 @@ final class Curve {
 
     /** By what share the wall is higher for a very long query, to which a passing rise or dip matters little. */
     double steadying(double fill) {
-        return form.steadiness() * Math.expm1(Math.min(1, wallGrowth * (recentFill - fill)));
+        return Double.isNaN(recentFill)
+                ? 0
+                : form.steadiness() * Math.expm1(Math.min(1, wallGrowth * (recentFill - fill)));
     }
 
     double wall(double fill) {

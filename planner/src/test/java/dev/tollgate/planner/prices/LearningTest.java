@@ -106,6 +106,19 @@ class LearningTest {
     }
 
     @Test
+    void aLongQueryMindsALastingFillMoreThanAPassingOne() {
+        Curve curve = new Curve(false);
+        curve.reshape(0.01, new Scale(1, 60, 60, 0, 0, 0, 0), 1);
+        assertThat(curve.steadying(0.9)).isZero();
+
+        curve.learn(0.9, 0, 60, 60);
+
+        assertThat(curve.steadying(0.9)).isZero();
+        assertThat(curve.steadying(0.95)).isBetween(-1.0, -0.5);
+        assertThat(curve.steadying(0.88)).isGreaterThan(0.5);
+    }
+
+    @Test
     void rareDearQueriesAreNotMissedBetweenTwoOfThem() {
         Slump slump = new Slump();
         Random random = new Random(1);
