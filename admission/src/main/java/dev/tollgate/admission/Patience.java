@@ -7,11 +7,11 @@ import java.util.stream.IntStream;
 
 /** How long silence is put up with. Only progress rests on these, never a promise. */
 final class Patience {
-    /** What has fallen silent is expected back for this long, which sees out another cell's election. */
-    private static final long HOPE = 2500 * Timeline.MILLISECOND;
-
-    /** Meanwhile a query waits this much longer than it asked to, before it is refused as unreachable. */
+    /** Lets a hiccup pass before anything is refused as unreachable. No query waits longer than this for it. */
     private static final long GRACE = Timeline.SECOND;
+
+    /** A silent cell is most likely electing, and is back within this time. */
+    private static final long ELECTION = 2500 * Timeline.MILLISECOND;
 
     /** A leader that is kept from its work for this long cannot tell others' silence from its own deafness. */
     private static final long STALL = 250 * Timeline.MILLISECOND;
@@ -77,8 +77,13 @@ final class Patience {
         return time.now() - strainedAt < STRAIN_MEMORY || time.now() - reviewedAt > 2 * STALL;
     }
 
+    void siteOrLinkFellSilent() {
+        hopeEndsAt = Math.max(hopeEndsAt, time.now() + GRACE);
+    }
+
+    /** What fell silent may be a whole cell. */
     void somethingFellSilent() {
-        hopeEndsAt = time.now() + HOPE;
+        hopeEndsAt = time.now() + ELECTION;
     }
 
     /** A new leader refuses nothing for want of room until it knows what is free. */

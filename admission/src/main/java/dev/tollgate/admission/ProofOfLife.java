@@ -176,7 +176,7 @@ final class ProofOfLife {
     private void giveUpOn(Watch watch) {
         if (watch.stock.reachable) {
             watch.stock.reachable = false;
-            patience.somethingFellSilent();
+            patience.siteOrLinkFellSilent();
         }
         while (!watch.waiting.isEmpty()) {
             listener.failed(watch.waiting.remove(), watch.stock);

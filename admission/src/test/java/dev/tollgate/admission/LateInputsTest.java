@@ -106,6 +106,17 @@ class LateInputsTest implements Outbox {
     }
 
     @Test
+    void aQueryThatComesLateInAnotherCellsElectionWaitsForItsEnd() {
+        passWithLiveSites(2000);
+        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+
+        passWithLiveSites(800);
+        assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
+        passWithLiveSites(400);
+        assertThat(proposed).anyMatch(Entry.Reject.class::isInstance);
+    }
+
+    @Test
     void aDeposedOwnerIgnoresTheReturnOfWhatItsSuccessorLent() {
         hear(2, 0, 700, null, List.of());
         pass(1000);
@@ -147,6 +158,14 @@ class LateInputsTest implements Outbox {
     private void pass(long micros) {
         now += micros;
         leader.advance(now, 0);
+    }
+
+    private void passWithLiveSites(int millis) {
+        for (int passed = 0; passed < millis; passed += 50) {
+            pass(50_000);
+            TOPOLOGY.sites().forEach(site -> echo(site.name(), 10_000));
+            probes.clear();
+        }
     }
 
     private void settle() {

@@ -163,22 +163,9 @@ class LeaderTest implements Outbox {
     }
 
     @Test
-    void aQueryThatComesLateInAShortSilenceSeesItOut() {
+    void nobodyWaitsForASiteThatHasLongBeenSilent() {
         health.remove("ams");
         runFor(2000);
-        List<Answer> answers = submit(query("q", 1, "ams"));
-        runFor(300);
-
-        health.put("ams", 10_000L);
-        runFor(400);
-
-        assertThat(result(answers)).isEqualTo("ams");
-    }
-
-    @Test
-    void nobodyWaitsForWhatHasLongBeenSilent() {
-        health.remove("ams");
-        runFor(4000);
 
         List<Answer> answers = submit(query("q", 1, "ams"));
         runFor(10);
