@@ -61,8 +61,44 @@ further, until small queries start to wait too (a median of 0.37 s at T = 120). 
 0.04 points of refusals for each point of the largest.
 
 The constants were fitted to `day`. On seed 2 both aims are met, and on seed 3 refusals rise by 0.01 points. On seed 1, 90.7%
-get in, but refusals rise from 0.90% to 0.97% (0.91% to 0.98% under the later prices), **a miss**; with G = 12.2 it was 89.6% and 0.92%. Part of what is left cannot be
+get in, but refusals rise from 0.90% to 0.97% (0.91% to 0.98% under the later prices), a miss until the next section's change; with G = 12.2 it was 89.6% and 0.92%. Part of what is left cannot be
 had: "largest" is judged by the real running time, which the scheduler does not know.
+
+## Running the estate fuller
+
+With every query allowed to wait, sites still stood at 95% while queries were refused. Commit 9bd4449 has these trials. Entries are the percent
+refused and the percent of the largest 1% admitted, in replays of `day` with 3 cells.
+
+| design | seed | refused | largest 1% |
+| --- | --- | --- | --- |
+| as above | 3 | 0.92% | 92.0% |
+| every waiting query's value counts 4 times, which lowers the wall | 3 | 0.94% | 91.1% |
+| 20 times | 3 | 1.20% | 85.7% |
+| **the headroom is cut to 0.3 of the usual** | 3 | 0.69% | 92.1% |
+| to 0.1, with a wall 0.3 times as high, and values doubled | 3 | 0.91% | 83.6% |
+
+**We blamed the wall, and it was the headroom.** A level follows the mean price, so it settles where the rent equals it, which is a set distance
+below full. Higher values only raised the levels. That distance now shrinks with the share of the traffic that can wait. Sites stand at 97 to 98%.
+
+Most refusals were then for want of room at the last look, and not by price. On seed 4, with later steady prices:
+
+| design | refused | largest 1% |
+| --- | --- | --- |
+| headroom 0.15 | 0.73% | 90.3% |
+| and a smooth step in size, in place of L, G and p | 0.73% | 89.7% |
+| with no held room | 0.70% | 88.3% |
+| with room held only in the last minute | 0.73% | 90.7% |
+| with room held as before, and more looks as the wait ends | 0.72% | 90.7% |
+| **and headroom 0.3, and T = 190** | 0.79% | 91.9% |
+
+The step gained nothing, and stays because it follows the chance that a query turns out to be among the largest. Holding late was as good as
+looking more often, and the two did not add up; it would starve a giant with a long wait for most of that wait. The last row is on the
+same line as the one before, and was chosen for its margin on both aims and its lower median wait (0.18 s against 0.23 s). Using a tenant's learned
+overrun in the size was not tried, since `day`'s tenants have none.
+
+On seed 1 both aims are now met; [docs/waiting.md](../docs/waiting.md) has the figures. With only half of the queries of seed 3 allowed to wait, the
+smaller headroom took refusals from 1.17% to 1.14%. That is still above those with no waiting, as seniors push out queries that cannot wait.
+With 10 s on every query it took them from 0.81% to 0.78%.
 
 ## Whom a release wakes
 
