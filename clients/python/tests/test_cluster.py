@@ -110,6 +110,13 @@ def test_bad_queries_are_refused_with_the_cause(client: Client) -> None:
         client.submit({**query(), "duration_s": -1})
 
 
+@pytest.mark.parametrize("fields", [{}, {"id": ""}, {"id": 17}, {"id": "dag/task@fra"}, {"id": "two words"}])
+def test_a_missing_or_bad_id_is_named(client: Client, fields: dict[str, Any]) -> None:
+    asked: Any = {name: value for name, value in query().items() if name != "id"} | fields
+    with pytest.raises(Refused, match=r"^id: "):
+        client.submit(asked)
+
+
 def test_a_paused_node_is_passed_over(nodes: Nodes) -> None:
     agent, other = [node for node in nodes if node["role"] == "agent" and node["site"] != "fra"][:2]
     with paused(agent), Client([agent["url"], other["url"]]).reserve(query()) as reservation:

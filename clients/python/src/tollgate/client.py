@@ -9,7 +9,7 @@ from typing import Any
 from urllib.parse import quote
 
 from ._nodes import Nodes, Reply
-from .errors import Conflict, NotAdmitted, TollgateError, Unavailable
+from .errors import Conflict, NotAdmitted, Refused, TollgateError, Unavailable
 from .model import Actual, Query, Record
 from .reservation import Reservation
 
@@ -101,7 +101,8 @@ class Client:
 
     def _submit(self, query: Query) -> tuple[Record, float]:
         deadline = self._deadline() + query.get("max_wait_s", 0)
-        while (reply := self._nodes.call("PUT", _path(query["id"]), query, deadline)).status == 202:
+        path = _path(query.get("id", ""))
+        while (reply := self._nodes.call("PUT", path, query, deadline)).status == 202:
             if time.monotonic() > deadline:
                 raise Unavailable(f"{query['id']} still has no decision.")
         if reply.status == 409:
@@ -124,6 +125,9 @@ class Client:
 
 
 def _path(query_id: str) -> str:
+    # A node judges every other ID, but takes these for a path that it does not have.
+    if not isinstance(query_id, str) or not query_id or "/" in query_id:
+        raise Refused(400, f"id: is {query_id!r}. Give 1 to 200 of A-Z a-z 0-9 . _ : + = - and then optionally @SITE.")
     return "/v1/queries/" + quote(query_id, safe="")
 
 
