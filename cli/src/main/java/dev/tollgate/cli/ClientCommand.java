@@ -42,10 +42,14 @@ abstract class ClientCommand implements Callable<Integer> {
             complain(String.valueOf(fault.getMessage()));
             return ExitCode.USAGE;
         } catch (TollgateException fault) {
-            complain(String.valueOf(fault.getMessage()));
+            // The node's own advice is about an HTTP header.
+            complain(
+                    fault.status() == 401
+                            ? "The token is missing or unknown. Give --token-file FILE, or set TOLLGATE_TOKEN."
+                            : String.valueOf(fault.getMessage()));
             return switch (fault.status()) {
                 case 401, 403 -> FORBIDDEN;
-                case 400, 409, 413 -> ExitCode.USAGE;
+                case 400, 409, 410, 413 -> ExitCode.USAGE;
                 default -> UNAVAILABLE;
             };
         }

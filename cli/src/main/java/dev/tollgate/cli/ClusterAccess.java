@@ -80,8 +80,10 @@ final class ClusterAccess {
         if (!(patienceS >= 0 && patienceS <= 86_400)) {
             throw new InvalidInputException("--patience", "must be from 0 to 86,400.");
         }
-        if (authority != null && !Files.isRegularFile(authority)) {
-            throw new NoSuchFileException(authority.toString());
+        // A script's unset variable arrives as an empty one, and means none, as it does for the token.
+        Path trusted = authority == null || authority.toString().isBlank() ? null : authority;
+        if (trusted != null && !Files.isRegularFile(trusted)) {
+            throw new NoSuchFileException(trusted.toString());
         }
         String token = tokenFile != null ? Files.readString(tokenFile) : System.getenv("TOLLGATE_TOKEN");
         return ClientOptions.of(Target.urls(targets()))
@@ -89,7 +91,7 @@ final class ClusterAccess {
                         token == null || token.isBlank()
                                 ? null
                                 : token.replace("\uFEFF", "").strip())
-                .withAuthority(authority)
+                .withAuthority(trusted)
                 .withPatience(Duration.ofMillis((long) (patienceS * 1000)));
     }
 }

@@ -20,6 +20,9 @@ import picocli.CommandLine.Parameters;
 final class StatusCommand extends ClientCommand {
     private static final int FULLEST = 12;
 
+    /** A limit that was removed stays a resource, with this capacity. */
+    private static final long LIFTED_QUOTA = 1L << 55;
+
     @Parameters(paramLabel = "ID", description = "Queries to show, in place of the cluster.")
     List<String> ids = new ArrayList<>();
 
@@ -72,9 +75,12 @@ final class StatusCommand extends ClientCommand {
         long up = view.cells().stream().filter(CapacityView.CellView::reachable).count();
         List<String> lines = new ArrayList<>(List.of(up + " of " + view.cells().size() + " cells answer."));
         lines.addAll(cells.lines());
-        lines.addAll(resources(view.resources()));
-        if (!all && view.resources().size() > FULLEST) {
-            lines.add("  ... and " + (view.resources().size() - FULLEST) + " more, which --all lists.");
+        List<ResourceView> limited = view.resources().stream()
+                .filter(one -> one.capacity() < LIFTED_QUOTA)
+                .toList();
+        lines.addAll(resources(limited));
+        if (!all && limited.size() > FULLEST) {
+            lines.add("  ... and " + (limited.size() - FULLEST) + " more, which --all lists.");
         }
         return lines;
     }
@@ -82,7 +88,8 @@ final class StatusCommand extends ClientCommand {
     private List<String> resources(List<ResourceView> resources) {
         TextTable table = new TextTable("RESOURCE", "FULL>", "RESERVED>", "CAPACITY>", "PRICE>", "");
         resources.stream()
-                .sorted(Comparator.comparing((ResourceView one) -> trouble(one).isEmpty())
+                .sorted(Comparator.comparing(StatusCommand::isClosed)
+                        .thenComparing(one -> trouble(one).isEmpty())
                         .thenComparingDouble(one -> -(double) one.reserved() / Math.max(1, one.capacity())))
                 .limit(all ? Long.MAX_VALUE : FULLEST)
                 .forEach(one -> table.row(
@@ -95,7 +102,15 @@ final class StatusCommand extends ClientCommand {
         return table.lines();
     }
 
+    /** A retired site stays in the topology for ever, and must not hide the living ones. */
+    private static boolean isClosed(ResourceView resource) {
+        return resource.capacity() == 0 && resource.reserved() == 0;
+    }
+
     private static String trouble(ResourceView resource) {
+        if (isClosed(resource)) {
+            return "closed";
+        }
         if (!resource.reachable()) {
             return "UNREACHABLE";
         }

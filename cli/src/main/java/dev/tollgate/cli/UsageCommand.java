@@ -7,6 +7,7 @@ import dev.tollgate.analysis.usage.Usage;
 import dev.tollgate.analysis.usage.UsageRow;
 import dev.tollgate.analysis.usage.UsageText;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.TollgateException;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.Event;
@@ -77,7 +78,7 @@ final class UsageCommand extends ClientCommand {
                 if (leftOut.contains(cell.name())) {
                     err().line("Leaving out the queries of " + cell.name() + ".");
                 } else {
-                    read(client, cell, usage);
+                    readOrAdvise(client, cell, usage);
                 }
             }
         }
@@ -89,6 +90,19 @@ final class UsageCommand extends ClientCommand {
             Files.writeString(file, csv ? "\uFEFF" + text : text); // Without the mark, Excel misreads UTF-8.
         }
         return 0;
+    }
+
+    private void readOrAdvise(TollgateClient client, CellView cell, Usage usage) {
+        try {
+            read(client, cell, usage);
+        } catch (TollgateException fault) {
+            if (cell.fenced() && fault.status() == 410) {
+                throw new InvalidInputException(
+                        "--without-cell " + cell.name(),
+                        "is needed, since that cell is fenced and its history is lost.");
+            }
+            throw fault;
+        }
     }
 
     /** Stops at the history's length as it was at the start, so that a busy cell cannot keep it going. */

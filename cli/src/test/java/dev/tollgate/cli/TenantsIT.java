@@ -135,6 +135,15 @@ class TenantsIT {
         assertThat(await(client.submit(large.withId("cured@a"))).mayRun()).isTrue();
     }
 
+    @Test
+    @Order(7)
+    void commandsSayWhatToDoWithoutTheFencedCell() throws Exception {
+        assertThat(tollgate("usage").expect(2)).contains("--without-cell east");
+        assertThat(tollgate("usage", "--without-cell", "east").expect(0)).contains("etl");
+        assertThat(tollgate("status", "--all").expect(0)).contains("fenced").doesNotContain("cores:etl");
+        assertThat(tollgate("status", "gone@c").expect(2)).contains("east is fenced");
+    }
+
     /** Sends 20 at once, through both cells. They may wait, so that a slow loan refuses none that fits. */
     private static List<QueryRecord> race(IntFunction<Query> queries, int fitting) {
         List<CompletableFuture<QueryRecord>> sent = IntStream.range(0, 20)

@@ -133,6 +133,10 @@ class TopologyIT {
         edit(TwoRegions.withChanged(topology, "d", 10, Site.State.RETIRED));
         apply("--wait", 120).expect(0);
         assertThat(show()).contains("empty, and so are its links");
+        assertThat(tollgate("status", "--all").expect(0).lines().dropWhile(line -> !line.endsWith("closed")))
+                .as("the site and both directions of its two links, after all that is open")
+                .hasSize(5)
+                .allMatch(line -> line.endsWith("closed"));
         assertThat(client.submit(readerOfD("late@d").withMaxWaitS(0)).decision())
                 .isInstanceOf(Decision.Rejection.class);
         assertThat(client.submit(Launch.queryFrom("d", "own@d")).decision()).isEqualTo(own);
