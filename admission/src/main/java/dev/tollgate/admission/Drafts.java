@@ -6,6 +6,7 @@ import dev.tollgate.planner.Planner;
 import dev.tollgate.planner.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * is thrown away if those before it have noticeably changed the room that it uses.
  */
 final class Drafts {
-    private static final int PLANNERS = 8;
+    private static final int PLANNERS = 4;
 
     /** Fewer are not worth waking other threads for. */
     private static final int FEWEST = 32;
@@ -66,15 +67,9 @@ final class Drafts {
         while (planners.size() < PLANNERS) {
             planners.add(term.pricing().newPlanner());
         }
-        List<Runnable> shares = new ArrayList<>();
-        for (int share = 0; share < PLANNERS; share++) {
-            Planner planner = planners.get(share);
-            int from = share * count / PLANNERS;
-            int to = (share + 1) * count / PLANNERS;
-            shares.add(() ->
-                    IntStream.range(from, to).forEach(place -> drafts[place] = draft(planner, due.get(place))));
-        }
-        term.outbox().sideBySide(shares);
+        List<IntConsumer> hands = new ArrayList<>();
+        planners.forEach(planner -> hands.add(place -> drafts[place] = draft(planner, due.get(place))));
+        term.outbox().sideBySide(count, hands);
     }
 
     /** The draft for that place in the queue, if it still stands. A refusal does, since the room has only shrunk. */

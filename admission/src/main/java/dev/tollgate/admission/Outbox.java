@@ -2,6 +2,8 @@ package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Batch;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** All that a leader does to the world. No call blocks, and none calls back into the leader. */
 public interface Outbox {
@@ -17,8 +19,11 @@ public interface Outbox {
     /** To an agent of that site. */
     void sendToSite(String site, Message.Probe probe);
 
-    /** The one call that waits: it returns when all the tasks have run. They only compute, in any order or at once. */
-    default void sideBySide(List<Runnable> tasks) {
-        tasks.forEach(Runnable::run);
+    /**
+     * The one call that waits: it gives each number below {@code pieces} to one of the hands. They only compute, so they
+     * may work at once, but each on one piece at a time.
+     */
+    default void sideBySide(int pieces, List<IntConsumer> hands) {
+        IntStream.range(0, pieces).forEach(hands.get(0));
     }
 }

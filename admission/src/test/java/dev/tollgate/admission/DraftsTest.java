@@ -15,6 +15,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.planner.Policies;
 import dev.tollgate.planner.Verdict;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -41,8 +42,11 @@ class DraftsTest implements Outbox {
     public void sendToSite(String site, Message.Probe probe) {}
 
     @Override
-    public void sideBySide(List<Runnable> tasks) {
-        tasks.parallelStream().forEach(Runnable::run);
+    public void sideBySide(int pieces, List<IntConsumer> hands) {
+        IntStream.range(0, hands.size())
+                .parallel()
+                .forEach(hand -> IntStream.iterate(hand, piece -> piece < pieces, piece -> piece + hands.size())
+                        .forEach(hands.get(hand)));
     }
 
     private static List<Attempt> queue(int length, double cores) {

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -189,6 +190,7 @@ public final class Replica implements AutoCloseable {
 
     /** Joins the leader to the log and the network. */
     private final class Wiring implements Outbox, Consensus.Listener {
+        private final Crew crew = new Crew(Runtime.getRuntime().availableProcessors());
         private final Network network;
 
         Wiring(Network network) {
@@ -211,8 +213,8 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-        public void sideBySide(List<Runnable> tasks) {
-            tasks.parallelStream().forEach(Runnable::run);
+        public void sideBySide(int pieces, List<IntConsumer> hands) {
+            crew.share(pieces, hands);
         }
 
         @Override
