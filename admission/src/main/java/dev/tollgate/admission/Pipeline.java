@@ -177,7 +177,8 @@ final class Pipeline implements Booking.Listener {
 
     private Verdict advise(Query query, Verdict verdict) {
         if (verdict instanceof Verdict.Refuse refuse) {
-            return new Verdict.Refuse(Refusals.blameSilentOwner(query, refuse.rejection(), stocks));
+            Decision.Rejection refusal = Refusals.blameCoreQuota(query, refuse.rejection(), stocks);
+            return new Verdict.Refuse(Refusals.blameSilentOwner(query, refusal, stocks));
         }
         Decision.Rejection overQuota = stocks.estate().limitOf(query.tenant()) == null
                 ? null

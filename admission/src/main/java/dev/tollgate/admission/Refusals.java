@@ -5,6 +5,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +19,21 @@ final class Refusals {
             Stock stock = stocks.get(claims.resources()[claim]);
             long needed = claims.amounts()[claim];
             if (stock.resource.kind() == Resource.Kind.QUOTA && needed > stock.free()) {
-                return needed <= stock.capacity()
-                        ? lost(query, stock, needed)
-                        : blocked(
-                                query,
-                                Reasons.OVER_QUOTA,
-                                false,
-                                stock,
-                                needed,
-                                "The query alone exceeds the quota " + stock.resource.name()
-                                        + ". Make it smaller, or ask for a higher quota.");
+                return needed <= stock.capacity() ? lost(query, stock, needed) : exceedsQuota(query, stock, needed);
             }
         }
         return null;
+    }
+
+    /** No price or wait helps a query whose cores alone exceed its tenant's quota, wherever it would run. */
+    static Decision.Rejection blameCoreQuota(Query query, Decision.Rejection refusal, Stocks stocks) {
+        TenantLimit limit = stocks.estate().limitOf(query.tenant());
+        if (!refusal.retryable() || limit == null || limit.maxCores() == null) {
+            return refusal;
+        }
+        Stock quota = stocks.get(stocks.estate().resourceIndex(Resource.coreQuotaName(limit.name())));
+        long needed = (long) (query.cores() * 1000);
+        return needed > quota.capacity() ? exceedsQuota(query, quota, needed) : refusal;
     }
 
     /** The booking fell through, because of this stock. */
@@ -99,6 +102,12 @@ final class Refusals {
                         stock,
                         needed,
                         "Other queries took the room on " + name + " first." + cure);
+    }
+
+    private static Decision.Rejection exceedsQuota(Query query, Stock quota, long needed) {
+        String message = "The query alone exceeds the quota " + quota.resource.name()
+                + ". Make it smaller, or ask for a higher quota.";
+        return blocked(query, Reasons.OVER_QUOTA, false, quota, needed, message);
     }
 
     private static Decision.Rejection blocked(

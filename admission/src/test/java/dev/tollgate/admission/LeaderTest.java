@@ -284,6 +284,14 @@ class LeaderTest implements Outbox {
     }
 
     @Test
+    void aQueryAboveItsWholeQuotaIsNotToldToWaitForRoom() {
+        submit(query("holder", 10, "ams"));
+        List<Answer> answers = submit(query("q", 4, "ams").withTenant("small").withMaxWaitS(60));
+        runFor(10);
+        assertThat(result(answers)).isEqualTo(Reasons.OVER_QUOTA);
+    }
+
+    @Test
     void resigningAnswersEveryOpenRequestOnce() {
         List<Answer> submitted = submit(query("q", 1, "ams"));
         List<Answer> read = send(new Request.Get("q"));
