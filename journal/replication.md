@@ -31,6 +31,7 @@ That one path serves a refused proposal, a lost term and an exception in `Leader
 | --- | --- | --- | --- |
 | Ratis's elections | 20 | 2.6 s | 3.1, 3.1, 5.0 s |
 | crossing pre-votes are settled by rank | 40 | 2.7 s | 3.2, 3.6, 3.9 s |
+| [a follower watches the silence itself](failover.md#elections) | 20 | 2.1 s | 2.2, 2.2, 3.4 s |
 
 I took the 5.0 s for a split vote, though I had no log of it. Now a candidate that has just sent pre-votes refuses a
 lower-ranked rival's, at most once in 5 s. One outlier in 20 against none in 40 is weak evidence; the change is kept

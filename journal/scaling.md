@@ -59,7 +59,7 @@ took 1.2 to 1.4 cores for 12 s, since a follower never runs the planner, and the
 On 1,000 machines the cell had a leader after 2.4 s, and its first decision came after 9 s. I did not find out why. A new
 leader and its 200 or so peers have no connections yet, and at that size the tunnels can hold the first packets between
 two machines for seconds. Followers could keep those connections open. That has not been tried either. The aim of 90%
-was met only because the cell's share is under 10%.
+was met only because the cell's share is under 10%. Both cures were built later: see [failover](failover.md).
 
 In the first two runs that cell admitted only 78% over the timed part, so its own report says "too few were admitted". Most of
 its refusals were `unreachable`, as they must be for queries that need the dead site. The estate admitted 94% and 96%.
