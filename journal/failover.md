@@ -127,3 +127,7 @@ In both of the last two runs on 261 machines, about 23 s after the loss, p99 ros
 pattern fits a brief silence or stall, after which the quarter of the queries that need the dead site wait out a new
 grace. That build gave sites 2.5 s of grace, and they have 1 s again. But what fell silent is not known. It did not
 happen in the three runs of earlier builds, nor in 50 s on 40 machines, and the large cluster could not be had a third time.
+
+The demo on two cores could be timed only at a load of 100 to 176, where it was starved. It took 111 s at d99493d, and
+103, 133, 139 and 148 s at 85c87e0, with median waits of 5 to 25 s. There is no rehearsal on two cores, but the idle
+cluster used 1.08 cores in place of 0.89. Each open connection has a timer, which is a likely part of that.
