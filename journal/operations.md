@@ -11,6 +11,8 @@ average was 20 to 75. Each trial ran once, and listed no outages, so its audit c
 | --- | --- |
 | Upgrade from 7d57a0b to the next build (7bc5219 with the topology command), one agent a site | Audit passed. 158 of 2,024 queries were `unreachable`, in the seconds when agents restarted. |
 | Upgrade from 4ce75f8 to 0e8c158, two agents a site | Audit passed. None of 2,643 was `unreachable`. |
+| Upgrades from d99493d to 6d7e905 and to a226d60, two agents a site, at load averages of about 100 and 170 | Both audits passed. 7 of 5,826 and 16 of 6,411 were `unreachable`. |
+| All nodes of d99493d killed after 200,160 decisions, and started as a226d60 | All 392,747 events and the usage report were the same, a held lease was still held, and the audit passed. |
 | A site and the other cell's leader killed together; that leader's host replaced; a replica restored from a 2-minute-old backup | Audit passed on 3,063 queries, with no lease lost. The longest wait was 4.1 s. |
 | A site retired, a second replica restarted while the first was gone, the override, and a stand-in host | The cell stopped as documented, and the longest wait was 13.8 s. Audit passed. |
 | A cell killed and fenced | Its loans were back within 74 s of the fence. The other cell's history passed; the audit was incomplete, as the lost history cannot be read. |
