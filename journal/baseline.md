@@ -1,9 +1,24 @@
 # The baseline
 
 The tag `baseline` is commit 7d57a0b, an early whole system. It has no `bench` command, so the later commit's driver drove
-both. Each started its own cluster of one cell, with its own JVM options. They ran in turn, three times each, on the idle
-machine and with the commands of [docs/performance.md](../docs/performance.md#on-an-otherwise-idle-machine), which has the
-later commit's runs. Every audit passed.
+both. Each started its own cluster of one cell, with its own JVM options. They ran in turn, three times each, on an otherwise
+idle machine. Every audit passed.
+
+## Against c71feaa
+
+The command was `bench peak --warm-up 15 --seconds 15`. [The comparison](../docs/comparison.md#results) has the later commit's runs.
+
+| | 7d57a0b | median of c71feaa, over that of 7d57a0b |
+| --- | --- | --- |
+| decisions a second | 22,056, 18,142, 18,004 | 2.14 |
+| p50 | 160, 195, 184 ms | 0.49 |
+| p99 | 635, 460, 573 ms | 0.49 |
+
+Pair by pair, the rate's ratio was 1.65, 2.14 and 2.87.
+
+## Against abe264a
+
+The command was `bench peak --rate 50000 --warm-up 14 --seconds 6`, and abe264a made 41,197, 42,196 and 33,053 a second.
 
 | | 7d57a0b | median of abe264a, over that of 7d57a0b |
 | --- | --- | --- |

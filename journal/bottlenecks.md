@@ -35,7 +35,7 @@ The cost is a layout to keep by hand, and that nodes from before and after dff7d
 | 12% | Asking RocksDB whether the ID is new. Applying asked again. With 30 million stored, that costs [16 µs](storage.md), as much as all the rest. | The event loop asks the filters, which never touch the disk, and notes the absence for both. |
 | 33 to 35% | Planning. | None. |
 
-**Parallel planning was not built.** The design expected it. But at 17 µs the thread was 53% busy at 32,000 a second, and
+**Parallel planning was not built then** (see 6). The design expected it. But at 17 µs the thread was 53% busy at 32,000 a second, and
 planning is about half of that. It would matter for one cell of 100 sites, which more cells cure without stale plans.
 
 **Nor was a binary client interface.** JSON was 24% of an agent's event loops and about 15% of a leader's. Agents work
@@ -82,10 +82,62 @@ it answers 429 for the next 2 s in place of that rejection.
 It took 72 µs for each decision, half of it waiting for the next page of events. It now keeps four pages on their way. The
 rest is one thread. Shares of a load audit their own cells side by side.
 
+## 6. The collector, and the leader's thread again
+
+The aim was now twice [the peer](peer.md). These are single, unaudited runs of `peak` for 30 s on otherwise idle virtual
+machines, by the last three spells of 5 s. Rows of one group shared a host. Hosts differed by up to 1.5 times, so groups do not compare.
+
+| group | change | thousands a second | notes |
+| --- | --- | --- | --- |
+| A | Fewer objects for each lease; the client forgets ended reservations | 33, 40, 33 | The leader paused 1.1 s in 14, and so did the driver |
+| A | and huge pages | 33, 38, 42 | Pauses of up to 350 ms |
+| A | and a young generation of 2 GB | 50, 50, 51 | Pauses under 70 ms; the leader's thread 93% busy |
+| A | the same with the parallel collector | 51, 47, 52 | |
+| A | ZGC, with a heap that starts at 4 GB | 36, 26 | |
+| B | Planning on four threads, by a parallel stream; 80,000 offered | 57, 54, 50 | |
+| B | and 4 GB young, 6 GB in the driver | 57, 60, 60 | |
+| C | Eight planners | 54, 57, 56 | |
+| C | and probes paced by at most 4 ms | 57, 59, 60 | A quieter moment of the host; not kept |
+| C | four planners, and turns twice as long | 60, 60, 58 | The same |
+| C | a window of 8,000 | 58, 61, 58 | Only the wait grew |
+| D | The parallel stream, two runs | 42, 42, 44 and 34, 38, 38 | A contended host |
+| D | Work claimed piece by piece | 43, 45, 47 | Kept, though the gain is within the noise |
+| D | and replies sent by another thread, two runs | 38, 38, 41 and 40, 43, 43 | Dropped |
+
+**The collector came first.** G1 cannot copy 50 MB of live leases in 20 ms. It answered by keeping the young generation at its
+least and growing the heap to 14 to 24 GB, in pauses of up to 0.9 s. The driver did the same, since the client held every
+reservation until its first renewal was due.
+
+**Then the leader's thread.** At 55,000 a second, a query waited 28 ms to be planned, 3 for its probes, 3 for its batch and
+16 for the commit, and the thread was idle 3% of the time. A parallel stream still took 45% of its time, though 99% of the drafts
+stood. I took that for waiting on helpers that woke late, so the leader now never waits for one that has not begun. Helpers that
+spin between rounds gained nothing, and nor did full inlining. The history's writer was 77% busy, so encoding got its own thread.
+
+What is left is spread thin. The whole machine spends about 400 µs on a decision, a quarter of it in the driver, and keeps 22 of
+32 cores busy. The leader's thread then waits for a core a sixth of the time. The peer keeps 12 busy, so a contended host
+should cost it less.
+
+## 7. Slow refusals
+
+I first blamed the inbox, where queries waited only to be refused, and had the leader take them in sooner. That was not
+enough: a 429 still took 2.0 s at p99, and the rate fell to 76% of the peak. A node allowed a second's worth of open queries.
+By my reckoning their batches held all 128 of a client's connections, so a query waited for one before it could be refused.
+
+Two changes went in together. The allowance shrinks while even the quickest answers are slow, as in CoDel. And a client
+gathers steeply longer as its connections run out. A fixed, smaller allowance was not tried: on a WAN whose usual wait is
+longer, it would feed on itself down to 200 open queries. [The result](../docs/performance.md#overload) is better, but not steady.
+
+## 8. One hundred sites on one machine
+
+With ten cells, the agents spent 15 cores on probes. Stretching large rounds of probes while echoes queue, with the full compiler in
+place of the quick one, left that at 13 and the median wait at 0.5 s, so it was dropped. At 120 sites the slowest part of the interface is
+`replay`. Planning is 44% of it and the next item 7%, so nothing was changed.
+
 ## What misled me
 
 - Starting Java Flight Recorder in a warm process threw its compiled code away. The rate fell from 15,000 a second to
   nothing, and the profile was of the compiler. async-profiler does not do that.
 - With a window, the cluster takes fewer queries than they were sized for, so the estate is half empty and all are
   admitted. `peak` therefore flatters planning. `batch` and `single` have no window.
+- The first run on a fresh virtual machine was often the slowest, most likely because the host had yet to back its memory.
 - Three times the peak is more than the driver can offer from the same machine. Slowing the replicas is the fair test.

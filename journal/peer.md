@@ -55,8 +55,28 @@ These are sums of round trips over 4,000 queries of `day`, each read at its near
 | ord | ord | 222 | 458 |
 | ams | ams | 214 | 463 |
 
-No placement moves the p99, so we measured the first. Regional deciders should give the peer a better median than the one
-reported. Members on three continents would add at least 76 ms to every commit. Neither has been measured.
+No placement moves the p99 on paper, and [the measurements](../docs/comparison.md#results) agree: regional deciders cut the median
+by a quarter and added 15 ms to the p99, and members on three continents added 90 ms. I had expected at least 76.
+
+## A second tuning
+
+The peer gained from the new client, codec, planner and JVM options. In unaudited runs of 30 s, by the last three spells of 5 s:
+
+| deciders | batch | in flight | thousands a second |
+| --- | --- | --- | --- |
+| 1 | 2,000 | 6 | 24, 27, 28 |
+| 1 | 600 | 8 | 28, 27, 25 |
+| 3 | 1,000 | 3 | 25, 24, 26 |
+
+The defaults stay. The decider's thread was 59% busy, and three deciders were no faster, so the limit is most likely etcd, and
+planning on several threads would not help it.
+
+## Halving its p99
+
+Nothing was built. Half of 475 ms is under the links' own 248. Against etcd on three continents half is 280 ms, and even a cell
+for each site comes to 290 on paper. Probes from the entry node could save at most the trip to the regional leader and back,
+but that node does not know the placement, and the leader could not tell such a probe's age by its own clock. Committing
+while the probes travel would need a second commit to make the admission count.
 
 ## Checks
 

@@ -65,6 +65,10 @@ At 100 sites two thirds of the time went to searches for the routes of outputs a
 first time. Keeping trees between queries would save much of that. It was not built: prices depend on the query's
 duration, and a planner with no memory is easier to test.
 
+A link's bill is a lower bound on its price, so a search now skips the links that the bill alone rules out. In a leader at
+its peak rate, finding the next nearest site fell from 7% of the thread to under 2%. In replays, two alternating runs gave 14.0 and 14.5 µs
+before and 13.0 and 13.2 after on `day`. On `ocean` it gained nothing: 16.4 and 15.8 before, and 16.5 twice after.
+
 ## Large queries
 
 The first guess at first ignored room for splittable inputs, and left the simplex to repair it. With 256 inputs and 20%
