@@ -73,10 +73,24 @@ planning on several threads would not help it.
 
 ## Halving its p99
 
-Nothing was built. Half of 475 ms is under the links' own 248. Against etcd on three continents half is 280 ms, and even a cell
-for each site comes to 290 on paper. Probes from the entry node could save at most the trip to the regional leader and back,
-but that node does not know the placement, and the leader could not tell such a probe's age by its own clock. Committing
-while the probes travel would need a second commit to make the admission count.
+Half of the peer's 475 ms is under the links' own 248. To see how near any design could come, we changed the delays in `replay`,
+which runs the real decision code. These are waits at the client, over the first 30,000 queries of `day-2`. The changes are in
+commit e096048. Only the rows without a star are whole designs; the others are the most that the idea could gain.
+
+| design | p50, ms | p99, ms |
+| --- | --- | --- |
+| as it is; the running cluster measures 130 and 355 | 128 | 340 |
+| six other places for a leader | 128 to 143 | 338 to 406 |
+| a cell for each site | 125 | 320 |
+| echoes also go to the followers, so a commit costs half a round trip* | 123 | 323 |
+| probes start at the entry node, so the trip to the leader is free* | 119 | 307 |
+| both* | 109 | 289 |
+| a cell for each site, and commits that cost only their sync* | 89 | 257 |
+
+Even the last row, which would lose decisions with a site, misses 237. So we built neither idea. With the first, a follower would
+have to judge evidence before it accepts an entry, inside the Raft library. With the second, the entry node does not know the
+placement, and the leader could not tell such a probe's age by its own clock. Together they would take at most 15% off the p99.
+A cell for each site gained nothing [on the running cluster](cells.md).
 
 ## Checks
 
