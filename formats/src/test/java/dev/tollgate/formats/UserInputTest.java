@@ -24,6 +24,12 @@ class UserInputTest {
     private static final String QUERY = """
             {"id": "q@fra", "duration_s": 60, "labels": {"team": "a"}, "result_site": "fra", "tenant": "t",
              "inputs": [{"name": "n", "sites": ["fra", "ams"], "gb": 40, "cores": 64, "output_gb": 0.5}]}""";
+    private static final String YAML_QUERY = """
+            id: q@fra
+            duration_s: 60
+            inputs:
+              - {sites: [fra, ams], gb: 40, cores: 64}
+            """;
     private static final List<String> SPLINTERS = List.of(
             "",
             "null",
@@ -99,9 +105,37 @@ class UserInputTest {
     }
 
     @Test
-    void aNonBreakingSpaceIsNamed(@TempDir Path folder) throws IOException {
-        Path file = Files.writeString(folder.resolve("query.yaml"), "id:\u00A0q\nduration_s: 60\n");
-        assertThatThrownBy(() -> Documents.read(file, Query.class)).hasMessageContaining("non-breaking spaces");
+    void aPastedDocumentReadsLikeACleanOne(@TempDir Path folder) throws IOException {
+        Query clean = parseQuery(YAML_QUERY);
+        for (String pasted : List.of(
+                YAML_QUERY.replace("id: ", "id:\u00A0"),
+                YAML_QUERY.replace("duration_s: ", "duration_s:\u202F"),
+                YAML_QUERY.replace("  ", "\u00A0\u00A0"),
+                YAML_QUERY.replace("\n", "\u00A0\r\n"),
+                YAML_QUERY.replace(' ', '\u00A0'),
+                "```yaml\r\n" + YAML_QUERY + "```\r\n")) {
+            assertThat(parseQuery(pasted)).isEqualTo(clean);
+            assertThat(Documents.read(Files.writeString(folder.resolve("query.yaml"), pasted), Query.class))
+                    .isEqualTo(clean);
+        }
+        for (String pasted : List.of(
+                "\u00A0" + QUERY.replace(' ', '\u00A0'), "\uFEFF// A note.\n" + QUERY, "```json\n" + QUERY + "\n```")) {
+            assertThat(parseQuery(pasted)).isEqualTo(parseQuery(QUERY));
+        }
+    }
+
+    @Test
+    void aPastedDocumentsOwnFaultIsTheOneNamed() {
+        String pasted = "```\n" + YAML_QUERY.replace(' ', '\u00A0');
+        assertThatThrownBy(() -> parseQuery(pasted.replace("60", "soon")))
+                .hasMessage("duration_s: has the wrong form. Give a number.");
+        assertThatThrownBy(() -> parseQuery(pasted.replace("duration_s", "\tduration_s")))
+                .hasMessageContaining("line 3");
+    }
+
+    @Test
+    void aSoundDocumentKeepsItsNonBreakingSpaces() {
+        assertThat(parseQuery(YAML_QUERY + "labels: {team: a\u00A0b}").labels()).containsEntry("team", "a\u00A0b");
     }
 
     @Test
@@ -119,5 +153,9 @@ class UserInputTest {
         assertThat(Documents.parse(yaml.getBytes(UTF_8), Topology.class)).isEqualTo(expected);
         assertThat(Documents.parse(yaml.replace("\"", "").getBytes(UTF_8), Topology.class))
                 .isEqualTo(expected);
+    }
+
+    private static Query parseQuery(String document) {
+        return Documents.parse(document.getBytes(UTF_8), Query.class);
     }
 }
