@@ -31,7 +31,6 @@ public final class Connection<T> {
     private static final int HEADER_BYTES = 4;
     private static final int FULL_FRAME_BYTES = 64 << 10;
     private static final long RECEIPT_DELAY_MS = 50;
-    private static final long WATCH_MS = 500;
     private static final long IDLE_MS = 600_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -44,7 +43,6 @@ public final class Connection<T> {
     private final AtomicInteger queued = new AtomicInteger();
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final RecordParser parser = RecordParser.newFixed(HEADER_BYTES, this::read);
-    private final long watch;
 
     private volatile long awaitedSinceMs = Monotonic.millis();
     private volatile long closedAtMs = NEVER;
@@ -54,8 +52,6 @@ public final class Connection<T> {
     private @Nullable NetSocket socket;
     private int framesSent;
     private int framesReceived;
-    private long watchedAtMs = Monotonic.millis();
-    private long stalledAtMs;
     private boolean inFrame;
     private boolean receiptDue;
     private long lastReceiptMs = Monotonic.millis();
@@ -65,7 +61,7 @@ public final class Connection<T> {
         this.peer = peer;
         this.type = type;
         this.receiver = receiver;
-        watch = loop.owner().setPeriodic(WATCH_MS, timer -> loop.runOnContext(ignored -> closeIfSilent()));
+        loop.runOnContext(ignored -> Patrol.of(loop).add(this));
     }
 
     /** False if the message was dropped, because the connection is closed or its queue is full. */
@@ -133,7 +129,6 @@ public final class Connection<T> {
             return;
         }
         closedAtMs = Monotonic.millis();
-        loop.owner().cancelTimer(watch);
         queue.clear();
         if (everHeard) {
             LOG.info("Lost the connection with {}: {}", peer, why);
@@ -145,6 +140,16 @@ public final class Connection<T> {
                     .pipeline()
                     .firstContext()
                     .close();
+        }
+    }
+
+    /** Called on the loop. Silence counts only since the loop's last stall. */
+    void closeIfSilent(long nowMs, long stalledAtMs) {
+        long patienceMs = socket == null ? 2 * DEAD_MS : DEAD_MS;
+        if (Math.max(awaitedSinceMs, stalledAtMs) < nowMs - patienceMs) {
+            close("no receipt for " + patienceMs + " ms");
+        } else if (Math.max(lastSentMs, lastReceiptMs) < nowMs - IDLE_MS) {
+            close("idle");
         }
     }
 
@@ -239,18 +244,5 @@ public final class Connection<T> {
 
     private static int receiptFor(int frames) {
         return frames | Integer.MIN_VALUE;
-    }
-
-    private void closeIfSilent() {
-        long now = Monotonic.millis();
-        // If this loop was held up, the receipt may be lying unread, and dialling again would only add to its work.
-        stalledAtMs = now - watchedAtMs > 2 * WATCH_MS ? now : stalledAtMs;
-        watchedAtMs = now;
-        long patienceMs = socket == null ? 2 * DEAD_MS : DEAD_MS;
-        if (Math.max(awaitedSinceMs, stalledAtMs) < now - patienceMs) {
-            close("no receipt for " + patienceMs + " ms");
-        } else if (Math.max(lastSentMs, lastReceiptMs) < now - IDLE_MS) {
-            close("idle");
-        }
     }
 }
