@@ -36,7 +36,12 @@ final class Intake {
     }
 
     boolean overloaded() {
-        return !arrivals.isEmpty() && time.now() - arrivals.element().queuedAt > MAX_DELAY;
+        return delay() > MAX_DELAY;
+    }
+
+    /** How long the first in line has waited for its first plan. */
+    long delay() {
+        return arrivals.isEmpty() ? 0 : time.now() - arrivals.element().queuedAt;
     }
 
     /** When {@link #next} may have something. */

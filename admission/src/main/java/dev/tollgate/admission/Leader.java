@@ -165,7 +165,7 @@ public final class Leader {
     }
 
     private void sweep() {
-        term.patience().review(SWEEP_PERIOD);
+        term.patience().review(SWEEP_PERIOD, pipeline.queueDelay(), stocks);
         pipeline.proofs().sweep();
         reclaiming = exchange.sweep();
         term.pricing().advance(stocks, time.nowS());

@@ -1,6 +1,7 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Books;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.RoundTrips;
 import java.util.stream.IntStream;
@@ -17,6 +18,9 @@ final class Patience {
     private static final long STALL = 250 * Timeline.MILLISECOND;
 
     private static final long STRAIN_MEMORY = 2 * Timeline.SECOND;
+
+    /** What stays silent through this many reviews, in which others answered promptly, is down however busy the leader. */
+    private static final int REVIEWS_UNTIL_DOWN = 20;
 
     /** Clients take up to this long to find a new leader, with the completions that piled up during the election. */
     private static final long SETTLING = 800 * Timeline.MILLISECOND;
@@ -62,19 +66,35 @@ final class Patience {
         }
     }
 
-    /** If this call is late, or most echoes were, the delay is at this end. */
-    void review(long period) {
-        if (time.now() - reviewedAt > period + STALL || lateEchoes > promptEchoes) {
+    /**
+     * If this call is late, or most echoes were, the delay is at this end. A queue is strain too: its queries spend
+     * there the time that would have let a hiccup pass.
+     */
+    void review(long period, long queueDelay, Stocks stocks) {
+        if (time.now() - reviewedAt > period + STALL || lateEchoes > promptEchoes || queueDelay > STALL) {
             strainedAt = time.now();
+        }
+        for (int resource = 0; resource < stocks.count(); resource++) {
+            Stock stock = stocks.get(resource);
+            if (stock.reachable && !stock.ownerSilent) {
+                stock.silentReviews = 0;
+            } else if (promptEchoes > lateEchoes) {
+                stock.silentReviews++;
+            }
         }
         reviewedAt = time.now();
         promptEchoes = 0;
         lateEchoes = 0;
     }
 
-    /** Whether this leader has lately been so slow that silence may be its own fault. */
-    boolean strained() {
-        return time.now() - strainedAt < STRAIN_MEMORY || time.now() - reviewedAt > 2 * STALL;
+    /** Whether a refusal as unreachable may be the fault of this leader's load, and so must not be recorded. */
+    boolean doubts(Decision.Rejection unreachable, Stocks stocks) {
+        boolean strained = time.now() - strainedAt < STRAIN_MEMORY || time.now() - reviewedAt > 2 * STALL;
+        return strained
+                && (unreachable.blockedBy().isEmpty()
+                        || unreachable.blockedBy().stream()
+                                .anyMatch(blocker ->
+                                        stocks.named(blocker.resource()).silentReviews < REVIEWS_UNTIL_DOWN));
     }
 
     void siteOrLinkFellSilent() {

@@ -70,6 +70,10 @@ final class Pipeline implements Booking.Listener {
         return intake.overloaded();
     }
 
+    long queueDelay() {
+        return intake.delay();
+    }
+
     void takeUpEstate() {
         term.pricing().amend(stocks.estate());
         planner = term.pricing().newPlanner();
@@ -255,7 +259,7 @@ final class Pipeline implements Booking.Listener {
             attempt.failedPlans = 0;
             waitingRoom.add(attempt, refusal, until);
         } else if (refusal.reason().equals(Reasons.UNREACHABLE)
-                && term.patience().strained()) {
+                && term.patience().doubts(refusal, stocks)) {
             onShed.accept(attempt);
         } else {
             term.proposals()

@@ -21,7 +21,7 @@ final class Proposals {
 
     private static final long MAX_GATHER_TIME = 20 * Timeline.MILLISECOND;
 
-    private static final int MAX_UNAPPLIED = 20_000;
+    static final int MAX_UNAPPLIED = 20_000;
 
     /** Told what became of one entry. */
     @FunctionalInterface

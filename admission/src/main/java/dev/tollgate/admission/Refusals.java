@@ -31,7 +31,7 @@ final class Refusals {
         if (!refusal.retryable() || limit == null || limit.maxCores() == null) {
             return refusal;
         }
-        Stock quota = stocks.get(stocks.estate().resourceIndex(Resource.coreQuotaName(limit.name())));
+        Stock quota = stocks.named(Resource.coreQuotaName(limit.name()));
         long needed = (long) (query.cores() * 1000);
         return needed > quota.capacity() ? exceedsQuota(query, quota, needed) : refusal;
     }
@@ -63,7 +63,7 @@ final class Refusals {
     static Decision.Rejection blameSilentOwner(Query query, Decision.Rejection refusal, Stocks stocks) {
         if (refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.CONGESTED)) {
             for (Decision.Blocker blocker : refusal.blockedBy()) {
-                Stock stock = stocks.get(stocks.estate().resourceIndex(blocker.resource()));
+                Stock stock = stocks.named(blocker.resource());
                 if (stock.ownerSilent && blocker.needed() > blocker.free()) {
                     return lost(query, stock, blocker.needed());
                 }

@@ -35,6 +35,8 @@ final class Stock {
     boolean reachable = true;
     /** No more can be borrowed while this is so. */
     boolean ownerSilent;
+    /** Counted by {@link Patience}. */
+    long silentReviews;
 
     long lastBookedAt = Timeline.LONG_AGO;
     /** The need that the owner was last asked to meet. */

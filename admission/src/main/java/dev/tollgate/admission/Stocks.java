@@ -51,6 +51,10 @@ final class Stocks implements Room {
         return stocks[resource];
     }
 
+    Stock named(String resource) {
+        return stocks[estate().resourceIndex(resource)];
+    }
+
     int[] ownedBy(int cell) {
         return ownedBy[cell];
     }

@@ -139,7 +139,7 @@ final class WaitingRoom {
 
     /** Other routes may make up the rest, so half of what is missing is worth a look. */
     private Alarm alarm(Attempt attempt, Decision.Blocker blocker) {
-        Stock stock = stocks.get(stocks.estate().resourceIndex(blocker.resource()));
+        Stock stock = stocks.named(blocker.resource());
         Line line = lineOf(stock);
         line.lastFree = Math.min(line.lastFree, stock.free());
         long missing = blocker.needed() - stock.free();

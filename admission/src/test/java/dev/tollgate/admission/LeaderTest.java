@@ -38,6 +38,7 @@ class LeaderTest implements Outbox {
     private final Deque<Batch> log = new ArrayDeque<>();
     private final Deque<Message.Echo> echoes = new ArrayDeque<>();
     private final Map<String, Long> health = new HashMap<>(Map.of("ams", 10_000L, "fra", 10_000L));
+    private boolean committing = true;
     private long now;
     private int probes;
 
@@ -64,7 +65,7 @@ class LeaderTest implements Outbox {
             while (!echoes.isEmpty()) {
                 leader.receive(echoes.remove(), now);
             }
-            while (!log.isEmpty()) {
+            while (committing && !log.isEmpty()) {
                 leader.applied(ledger.apply(log.remove()), now);
             }
             leader.advance(now, 0);
@@ -152,6 +153,42 @@ class LeaderTest implements Outbox {
         List<Answer> retried = submit(query("q", 1, "ams"));
         runFor(400);
         assertThat(result(retried)).isEqualTo("ams");
+    }
+
+    @Test
+    void aQueryThatSpentItsGraceInTheQueueIsNotRejectedForAHiccup() {
+        List<Answer> answers = queuedDuring(() -> {
+            runFor(400);
+            health.remove("ams");
+            runFor(900);
+        });
+
+        assertThat(answers).containsExactly(Leader.OVERLOADED);
+        health.put("ams", 10_000L);
+        runFor(200);
+        List<Answer> retried = submit(query("q", 1, "ams"));
+        runFor(400);
+        assertThat(result(retried)).isEqualTo("ams");
+    }
+
+    @Test
+    void aDeadSiteIsUnreachableHoweverLongTheQueue() {
+        health.remove("ams");
+        runFor(7000);
+
+        assertThat(result(queuedDuring(() -> runFor(1300)))).isEqualTo(Reasons.UNREACHABLE);
+    }
+
+    /** A query for ams that a full log keeps from being planned meanwhile, though every sweep is on time. */
+    private List<Answer> queuedDuring(Runnable meanwhile) {
+        runFor(10);
+        committing = false;
+        IntStream.rangeClosed(0, Proposals.MAX_UNAPPLIED).forEach(i -> send(new Request.Get("other")));
+        List<Answer> answers = submit(query("q", 1, "ams"));
+        meanwhile.run();
+        committing = true;
+        runFor(10);
+        return answers;
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tollgate.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,27 @@ class MeshTest {
         }
         for (int number = 0; number < 20_000; number++) {
             assertThat(echoes.take()).isEqualTo(note(number));
+        }
+    }
+
+    @Test
+    void aBacklogOnOneConnectionLetsItsLoopDoOtherWork() throws Exception {
+        String address = freeAddress();
+        AtomicInteger inThisTurn = new AtomicInteger();
+        BlockingQueue<Integer> placesInTurn = new LinkedBlockingQueue<>();
+        Mesh.Receiver<Note> slow = (note, from) -> {
+            placesInTurn.add(inThisTurn.incrementAndGet());
+            Vertx.currentContext().runOnContext(otherWork -> inThisTurn.set(0));
+            LockSupport.parkNanos(100_000);
+        };
+        try (EventLoops peer = new EventLoops()) {
+            new Mesh<>(peer, null, Note.class, slow).listen(Address.parse(address));
+            for (int number = 0; number < 4000; number++) {
+                mesh.to(address).send(new Note(number, "x".repeat(1000)));
+            }
+            for (int number = 0; number < 4000; number++) {
+                assertThat(placesInTurn.take()).as("of a kilobyte each").isLessThan(200);
+            }
         }
     }
 
