@@ -93,6 +93,9 @@ final class Dispatcher {
     private void replied(Node node, Call call, Reply reply) {
         long nowUs = ClientClock.micros();
         record(node, call, reply, nowUs);
+        if (reply.status() == 429) {
+            node.answeredOverloaded(nowUs);
+        }
         boolean waiting = reply.status() == 202 && call.query() != null;
         if (waiting && nowUs < call.dueUs() + OVERDUE_US) {
             call.pace = Call.Pace.WAITING;

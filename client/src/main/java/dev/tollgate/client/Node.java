@@ -10,12 +10,13 @@ import javax.net.ssl.SSLException;
 
 /**
  * One node, and whether it is alive. A slow decision and a paused node look the same, so a node that falls silent is
- * asked for its health, which it answers at once if it runs at all.
+ * asked for its health, which it answers at once if it runs and its cell commits.
  */
 final class Node {
     private static final long SILENCE_US = 300_000;
     private static final long FIRST_CHECK_TIMEOUT_US = 500_000;
     private static final long LONGEST_CHECK_TIMEOUT_US = 4_000_000;
+    private static final long OVERLOAD_MEMORY_US = 10_000_000;
 
     final URI url;
     private final Transport transport;
@@ -27,6 +28,7 @@ final class Node {
     private String lastFailure = "";
     private long silentSinceUs;
     private long checkedAtUs;
+    private long overloadedUntilUs = Long.MIN_VALUE;
     private long checkTimeoutUs = FIRST_CHECK_TIMEOUT_US;
 
     Node(URI url, Transport transport) {
@@ -67,6 +69,10 @@ final class Node {
         up = true;
         untrusted = false;
         silentSinceUs = ClientClock.micros();
+    }
+
+    void answeredOverloaded(long nowUs) {
+        overloadedUntilUs = nowUs + OVERLOAD_MEMORY_US;
     }
 
     /** Returns what to tell the caller. */
@@ -119,6 +125,14 @@ final class Node {
         connections.refuseWaiting(why);
     }
 
+    /**
+     * An overloaded cell is slow for every node, and calls that moved would reach it twice. So it is then enough that
+     * the node serves its web page, which needs no cell.
+     */
+    private String checkPath(long nowUs) {
+        return up && nowUs < overloadedUntilUs ? "/" : "/health";
+    }
+
     private static long bounded(long timeoutUs) {
         return Math.max(FIRST_CHECK_TIMEOUT_US, Math.min(LONGEST_CHECK_TIMEOUT_US, timeoutUs));
     }
@@ -133,7 +147,7 @@ final class Node {
         public Future<?> use(HttpClientConnection connection) {
             long sentUs = ClientClock.micros();
             return transport
-                    .send(connection, url, HttpRequest.get("/health"))
+                    .send(connection, url, HttpRequest.get(checkPath(sentUs)))
                     .compose(response -> response.end().map(response.statusCode()))
                     .andThen(status -> {
                         checking = false;

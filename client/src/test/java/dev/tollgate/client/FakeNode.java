@@ -34,6 +34,7 @@ final class FakeNode implements AutoCloseable {
     volatile BiFunction<String, String, Future<Answer>> script = (op, id) -> held(id, 30);
     final AtomicInteger connections = new AtomicInteger();
     volatile boolean paused;
+    volatile boolean cellCommits = true;
     volatile boolean streams = true;
     volatile String authorization = "";
     private final HttpServer server = VERTX.createHttpServer()
@@ -84,8 +85,12 @@ final class FakeNode implements AutoCloseable {
             VERTX.setTimer(50, timer -> serve(request, body));
             return;
         }
-        if (path[1].equals("health")) {
-            request.response().end("ok");
+        if (path[1].isEmpty()) {
+            request.response().end("the page");
+        } else if (path[1].equals("health")) {
+            if (cellCommits) {
+                request.response().end("ok");
+            }
         } else if (path[2].equals("batch")) {
             batch(
                     request.response(),

@@ -54,6 +54,38 @@ class RetryTest extends ClientRig {
     }
 
     @Test
+    void aNodeWhoseCellDoesNotCommitIsLeft() {
+        first.cellCommits = false;
+        first.script = (op, id) -> FakeNode.never();
+        assertThat(client().blocking().submit(query("q")).mayRun()).isTrue();
+        assertThat(recorded.get(0).answeredUs() - recorded.get(0).sentUs()).isLessThan(5_000_000);
+    }
+
+    @Test
+    void aStallOfAnOverloadedCellMovesNoCall() {
+        BlockingClient client = refusedOnce();
+        first.cellCommits = false;
+        first.script = (op, id) -> FakeNode.after(2000, FakeNode.held(id, 30));
+        client.submit(query("q"));
+        assertThat(recorded).extracting(Exchange::status).containsExactly(429, 200);
+    }
+
+    @Test
+    void aPausedNodeIsLeftInAnOverloadToo() {
+        BlockingClient client = refusedOnce();
+        first.paused = true;
+        assertThat(client.submit(query("q")).mayRun()).isTrue();
+        assertThat(recorded.get(1).answeredUs() - recorded.get(1).sentUs()).isLessThan(5_000_000);
+    }
+
+    private BlockingClient refusedOnce() {
+        first.script = (op, id) -> FakeNode.problem(429, 1);
+        BlockingClient client = client(options -> options.withRetryBusy(false)).blocking();
+        assertThatThrownBy(() -> client.submit(query("refused"))).hasMessage("Problem 429");
+        return client;
+    }
+
+    @Test
     void retryAfterBarsOneNodeOn503AndAllOn429() {
         first.script = (op, id) -> first.asked.size() == 1 ? FakeNode.problem(503, 2) : FakeNode.held(id, 30);
         second.script = (op, id) -> FakeNode.problem(429, 1);
