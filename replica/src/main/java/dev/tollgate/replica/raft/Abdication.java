@@ -21,6 +21,8 @@ final class Abdication {
     /** Longer than any election timeout, so that a slow spell costs no leader that its followers would have kept. */
     private static final long SILENCE_MS = 2500;
 
+    private static final long PERIOD_MS = 500;
+
     private final LocalLog log;
     private boolean wasAlone;
 
@@ -28,8 +30,8 @@ final class Abdication {
         this.log = log;
     }
 
-    /** It takes two looks, since the first may come right after a pause of this process. */
-    void step() throws IOException {
+    /** It takes two looks, since the first may come right after a pause of this process. Returns the next pause. */
+    long step() throws IOException {
         RaftServer.Division division = log.division();
         boolean alone = division.getInfo().isLeader() && !hearsMajority(division);
         if (alone && wasAlone) {
@@ -40,6 +42,7 @@ final class Abdication {
                             ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0, null, SILENCE_MS));
         }
         wasAlone = alone;
+        return PERIOD_MS;
     }
 
     private static boolean hearsMajority(RaftServer.Division division) {

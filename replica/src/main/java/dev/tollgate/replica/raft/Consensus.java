@@ -72,7 +72,7 @@ public final class Consensus implements AutoCloseable {
     private final Abdication abdication = new Abdication(log);
     private final ClientId proposerId = ClientId.randomId();
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
-    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(2, Threads.named("raft-watcher"));
+    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(3, Threads.named("raft-watcher"));
     private final @Nullable Tls tls;
     private final Addresses addresses;
     private final LedgerMachine machine;
@@ -121,6 +121,7 @@ public final class Consensus implements AutoCloseable {
         server.start();
         watcher.execute(() -> repeat(this::watch));
         watcher.execute(() -> repeat(vigil::step));
+        watcher.execute(() -> repeat(abdication::step));
     }
 
     private void repeat(Chore chore) {
@@ -138,7 +139,6 @@ public final class Consensus implements AutoCloseable {
             throw new IOException("Ratis has shut down. The log above gives its reason.");
         }
         if (rule.caughtUp()) {
-            abdication.step();
             handover.step(listener.estateIsCalm());
             return WATCH_PAUSE_MS;
         }

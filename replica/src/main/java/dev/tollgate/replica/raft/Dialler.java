@@ -42,7 +42,7 @@ final class Dialler implements RaftServerRpc {
         if (!rule.mayStand(Votes.electionTerm(request)) || (request.getPreVote() && !candidacy.stand())) {
             return Votes.refusal(request, rule.floorTerm());
         }
-        return callAfresh(request);
+        return Canvass.ask(request, this::callAfresh);
     }
 
     /** After a failure gRPC refuses calls for up to two minutes, though the peer may be back. So it is dialled anew. */

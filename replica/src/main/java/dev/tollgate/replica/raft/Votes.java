@@ -25,6 +25,10 @@ final class Votes {
         return request(from, to, SURVEY_TERM).toBuilder().setPreVote(true).build();
     }
 
+    static RequestVoteRequestProto surveyBefore(RequestVoteRequestProto preVote) {
+        return preVote.toBuilder().setCandidateTerm(SURVEY_TERM).build();
+    }
+
     static RequestVoteRequestProto preVote(RaftGroupMemberId from, String to, long term, Position last) {
         return request(from, to, term).toBuilder()
                 .setPreVote(true)
