@@ -82,6 +82,17 @@ class LocalClusterIT {
     }
 
     @Test
+    void aFirstStartAsksForNoElectionThatRatisWouldRefuse() throws Exception {
+        up().expect(0);
+        LocalCluster cluster = LocalCluster.open(dir);
+        StringBuilder logs = new StringBuilder();
+        for (var node : cluster.nodes().serving()) {
+            logs.append(Files.readString(cluster.log(node.name())));
+        }
+        assertThat(logs).contains("Leading in epoch").doesNotContain("refused StartLeaderElectionRequest");
+    }
+
+    @Test
     void theCommandsTouchOnlyWhatTheyName() throws Exception {
         up().expect(0);
         LocalCluster cluster = LocalCluster.open(dir);

@@ -52,10 +52,11 @@ final class Vigil {
         return PERIOD_MS;
     }
 
-    /** Ratis takes the order to stand only if the log has an entry of the present term. */
     private boolean due(long term, Position last) {
         DivisionInfo info = log.division().getInfo();
-        if (!info.isFollower() || info.getCurrentTerm() != term || last.term() != term || !rule.mayStand(term + 1)) {
+        // Ratis takes the order to stand only if the log has an entry of the present term.
+        boolean endsInTerm = !last.equals(Position.NONE) && last.term() == term;
+        if (!info.isFollower() || info.getCurrentTerm() != term || !endsInTerm || !rule.mayStand(term + 1)) {
             return false;
         }
         RaftPeerId leader = info.getLeaderId();
