@@ -21,6 +21,10 @@ public final class Jvm {
     private static final List<String> SHALLOW_INLINING =
             List.of("-XX:MaxInlineLevel=6", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150");
 
+    /** Dozens of JVMs would each check the same trusted classes, which is a tenth of the work of starting. */
+    private static final List<String> NO_VERIFIER =
+            List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-BytecodeVerificationRemote");
+
     private Jvm() {}
 
     public static String java() {
@@ -50,6 +54,7 @@ public final class Jvm {
                 .toList();
         List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         arguments.addAll(SHALLOW_INLINING);
+        arguments.addAll(NO_VERIFIER);
         arguments.addAll(tuning(role, replicas, given));
         arguments.addAll(given);
         arguments.addAll(List.of("-cp", classPath(), mainClass));
