@@ -131,6 +131,8 @@ public final class LocalCluster implements AutoCloseable {
             } else {
                 startup.await(nodes().workers(), "be counted by an agent", readiness::admits);
                 long toldNanos = System.nanoTime() + (nodes().workers().isEmpty() ? 0 : HEALTH_SPREADS.toNanos());
+                // One node waits out the elections, since each that is asked searches for the leaders until they end.
+                startup.await(nodes().serving().subList(0, 1), "find the leaders", readiness::admits);
                 startup.await(nodes().nodes(), "reach every cell", readiness::admits);
                 TimeUnit.NANOSECONDS.sleep(toldNanos - System.nanoTime());
             }

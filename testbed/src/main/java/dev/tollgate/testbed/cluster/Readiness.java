@@ -20,9 +20,9 @@ final class Readiness {
         this.http = http;
     }
 
-    /** Whether the node answers at all. */
+    /** Whether the node answers at all. Asked for its health, it would search for a leader, and hold up the start. */
     CompletableFuture<Boolean> listens(Node node) {
-        return get(node, "/health").handle((response, fault) -> fault == null);
+        return get(node, "/no-such-page").handle((response, fault) -> fault == null);
     }
 
     /** Whether the node is healthy, and reaches a leader in every cell that is not fenced. */
