@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,6 +18,9 @@ final class Startup implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofMinutes(3);
     private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
     private static final int LOG_LINES_SHOWN = 8;
+
+    /** Once replicas and agents are starting, this JVM gets little time for the emulator and for its own workers. */
+    private static final Comparator<Node> SERVING_LAST = Comparator.comparing(Node::serves);
 
     private final ClusterFolder folder;
     private final Processes processes;
@@ -37,7 +41,7 @@ final class Startup implements AutoCloseable {
     List<Node> start(List<Node> wanted) throws IOException, InterruptedException {
         return folder.locked(() -> {
             int before = started.size();
-            for (Node node : wanted) {
+            for (Node node : wanted.stream().sorted(SERVING_LAST).toList()) {
                 undo.unlessOver(() -> startIfStopped(node.name()));
             }
             return List.copyOf(started.subList(before, started.size()));
