@@ -3,13 +3,13 @@ package dev.tollgate.planner.prices;
 /** What bursts have done to one resource, and what it charges in the next. */
 final class BurstCurve {
     // The next burst's level is made of these shares of the last one's level, and of the rent and wall at its peak.
-    private static final double BURST_KEPT = 0.5;
-    private static final double BURST_RENT = 0.37;
-    private static final double BURST_WALL = 0.05;
+    private static final double BURST_KEPT = 0.4;
+    private static final double BURST_RENT = 0.3;
+    private static final double BURST_WALL = 0.1;
     private static final double HIGHEST_BURST_LEVEL = 3;
 
     // The pace wall's height and growth, over those of the wall, and the most that its exponent can be.
-    private static final double SITE_PACE = 0.4;
+    private static final double SITE_PACE = 0.3;
     private static final double LINK_PACE = 1;
     private static final double PACE_GROWTH = 0.55;
     private static final double HIGHEST_PACE = 2;

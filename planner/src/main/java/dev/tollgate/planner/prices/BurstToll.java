@@ -73,6 +73,11 @@ final class BurstToll {
         return perCore;
     }
 
+    /** The sites' own prices turn queries away too. With their mean taken off, a cold site is cheaper and a hot one dearer. */
+    double beyond(double meanLevelPerCore) {
+        return Math.max(0, perCore - meanLevelPerCore);
+    }
+
     double shareToCome() {
         return shareToCome;
     }

@@ -61,7 +61,7 @@ final class Bursts {
             BurstCurve curve = burstCurves.get(resource);
             double cost = (exposure + ahead) * curve.level * curves.scale().value() * share;
             if (!curves.get(resource).isLink) {
-                cost += (exposure * toll.perCore() + ahead * foresight.perCore()) * amount / 1000;
+                cost += (exposure * toll.beyond(cores.burstLevel()) + ahead * foresight.perCore()) * amount / 1000;
             }
             return toll.shareToCome() > 0 ? cost + exposure * curve.paceCost(fill, share, toll.shareToCome()) : cost;
         }

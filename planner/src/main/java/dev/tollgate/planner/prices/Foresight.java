@@ -17,6 +17,9 @@ final class Foresight {
     private static final double OVERDUE_SLACKS = 4;
 
     private static final double LEAST_SLACK_S = 0.25;
+    /** A query that ends just after a burst has begun keeps few out, so only this share of its time counts. */
+    private static final double TELLING_SHARE = 0.85;
+
     private static final int PHASES = 16;
     private static final double SOLVES_A_GAP = 10;
     private static final double SHORTEST_SOLVE_PERIOD_S = 2;
@@ -118,9 +121,9 @@ final class Foresight {
         return overlaps;
     }
 
-    /** The chance that a query runs for longer than this, if real times miss their plans by about a third. */
+    /** The chance that a query runs well past this, if real times miss their plans by about a third. */
     private static double outlasts(double durationS, double seconds) {
-        double ratio = seconds / durationS;
+        double ratio = seconds / (TELLING_SHARE * durationS);
         return 1 / (1 + ratio * ratio * ratio * ratio * ratio);
     }
 }

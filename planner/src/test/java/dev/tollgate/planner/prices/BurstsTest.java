@@ -52,6 +52,8 @@ class BurstsTest {
         toll.settle(waiting, 0.1, new Cores(1000, 400, 0, 0), 0.3);
         toll.liftIfDue(0.2);
         assertThat(toll.perCore()).as("the first ten take 55 of its 60 cores").isEqualTo(1 / 11.0);
+        assertThat(toll.beyond(0.01)).as("the sites' levels are part of it").isEqualTo(1 / 11.0 - 0.01);
+        assertThat(toll.beyond(1)).isZero();
         assertThat(toll.isMarginal(waiting.get(4), 0)).isFalse();
         assertThat(toll.isMarginal(waiting.get(14), 0)).isTrue();
         toll.liftIfDue(0.3);
@@ -105,6 +107,26 @@ class BurstsTest {
         DoubleStream.Builder out = DoubleStream.builder();
         bursts.write(out, 5050);
         assertThat(out.build().toArray()).endsWith(-150, 1, 1000, 1);
+    }
+
+    @Test
+    void aSuccessorExpectsTheNextBurstAtItsOwnClocksTime() {
+        Market market = new Market(0);
+        Curves curves = new Curves(market.estate);
+        Bursts bursts =
+                new Bursts(market.estate, curves, new Peers(market.estate, 0, curves), EnumSet.allOf(Skill.class));
+        double[] notes = {2, 0, -250, 1, 1000, 1, -150, 1, 1000, 1, -50, 1, 1000, 1};
+        bursts.read(DoubleBuffer.wrap(notes), 5000);
+        for (int i = 0; i < 100; i++) {
+            bursts.offered(market.query(1 + i % 10, 5), 1, 5, 5000 + 0.1 * i);
+        }
+        int site = market.estate.compute(0);
+        bursts.advance(market, 5030);
+        assertThat(bursts.charge(5).cost(site, 0.5, 1000, 0.001)).isZero();
+        bursts.advance(market, 5049);
+        assertThat(bursts.charge(5).cost(site, 0.5, 1000, 0.001)).isPositive();
+        bursts.advance(market, 5060);
+        assertThat(bursts.charge(5).cost(site, 0.5, 1000, 0.001)).isZero();
     }
 
     @Test
