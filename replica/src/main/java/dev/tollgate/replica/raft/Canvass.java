@@ -1,6 +1,10 @@
 package dev.tollgate.replica.raft;
 
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
@@ -10,17 +14,34 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
  * effect, and goes first.
  */
 final class Canvass {
+    /** It outlasts the pause between two rounds, since a distant replica cannot answer twice within one. */
+    private static final long HEARD_FOR_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** One round trip to another replica. It throws if no answer comes. */
     interface Call {
         RequestVoteReplyProto make(RequestVoteRequestProto request) throws IOException;
     }
 
-    private Canvass() {}
+    private final Call call;
+    private final LongSupplier nanos;
+    private final Map<String, Long> heardAtNanos = new ConcurrentHashMap<>();
 
-    static RequestVoteReplyProto ask(RequestVoteRequestProto request, Call call) throws IOException {
-        if (request.getPreVote()) {
+    Canvass(Call call, LongSupplier nanos) {
+        this.call = call;
+        this.nanos = nanos;
+    }
+
+    RequestVoteReplyProto ask(RequestVoteRequestProto request) throws IOException {
+        String other = request.getServerRequest().getReplyId().toStringUtf8();
+        if (request.getPreVote() && !latelyHeard(other)) {
             call.make(Votes.surveyBefore(request));
+            heardAtNanos.put(other, nanos.getAsLong());
         }
         return call.make(request);
+    }
+
+    private boolean latelyHeard(String other) {
+        Long atNanos = heardAtNanos.get(other);
+        return atNanos != null && nanos.getAsLong() - atNanos < HEARD_FOR_NANOS;
     }
 }

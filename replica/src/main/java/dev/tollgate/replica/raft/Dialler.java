@@ -25,6 +25,7 @@ final class Dialler implements RaftServerRpc {
     private final Addresses addresses;
     private final Candidacy candidacy;
     private final RestartRule rule;
+    private final Canvass canvass = new Canvass(this::callAfresh, System::nanoTime);
 
     Dialler(GrpcServicesImpl grpc, Addresses addresses, RestartRule rule, Candidacy candidacy) {
         this.grpc = grpc;
@@ -42,7 +43,7 @@ final class Dialler implements RaftServerRpc {
         if (!rule.mayStand(Votes.electionTerm(request)) || (request.getPreVote() && !candidacy.stand())) {
             return Votes.refusal(request, rule.floorTerm());
         }
-        return Canvass.ask(request, this::callAfresh);
+        return canvass.ask(request);
     }
 
     /** After a failure gRPC refuses calls for up to two minutes, though the peer may be back. So it is dialled anew. */
