@@ -1,5 +1,6 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,8 @@ final class Attempt {
     long secondLookUntil = Timeline.LONG_AGO;
     /** Plans that have fallen through since it last waited. */
     int failedPlans;
+    /** Why the last of those did. */
+    Decision.@Nullable Rejection lastSetback;
     /** How often it has gone to the waiting room. */
     int looks;
     /** Those of its stay in the waiting room. Cancelled, they no longer keep the query in memory. */

@@ -204,12 +204,14 @@ final class Pipeline implements Booking.Listener {
         long timeLeft = Math.max(
                 attempt.deadline - time.now(),
                 attempt.failedPlans == 0 ? term.patience().limit() : 0);
-        booking.timeout = time.timeout(time.now() + Math.min(SECURING_TIME, timeLeft), () -> timeOut(booking));
+        // A plan that gets less than that may fail with nothing silent. The cause is then what the last plan fell to.
+        Decision.Rejection cause = timeLeft < term.patience().limit() ? attempt.lastSetback : null;
+        booking.timeout = time.timeout(time.now() + Math.min(SECURING_TIME, timeLeft), () -> timeOut(booking, cause));
     }
 
     private boolean stillGood(Booking booking) {
         if (time.now() - booking.provenSince > ProofOfLife.MAX_AGE) {
-            timeOut(booking);
+            timeOut(booking, null);
         }
         for (int resource : booking.claims.resources()) {
             if (stocks.get(resource).overdrawn()) {
@@ -219,10 +221,10 @@ final class Pipeline implements Booking.Listener {
         return booking.open;
     }
 
-    private void timeOut(Booking booking) {
+    private void timeOut(Booking booking, Decision.@Nullable Rejection cause) {
         if (booking.open) {
             dropBooking(booking.attempt);
-            retry(booking.attempt, Refusals.timedOut(booking));
+            retry(booking.attempt, cause != null ? cause : Refusals.timedOut(booking));
         }
     }
 
@@ -240,6 +242,7 @@ final class Pipeline implements Booking.Listener {
     }
 
     private void retry(Attempt attempt, Decision.Rejection otherwise) {
+        attempt.lastSetback = otherwise;
         if (++attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline) {
             intake.planAgain(attempt);
         } else {

@@ -59,6 +59,16 @@ class DefaultPolicyTest {
     }
 
     @Test
+    void cellsThatRaceForTheLastRoomDoNotCallEachOtherUnreachable() {
+        Workload storm = Workload.of("storm", 2).withSeconds(1810);
+        ReplayOptions options =
+                ReplayOptions.of(Policies.named(Policies.DEFAULT)).withCells(12);
+        assertThat(Replay.run(storm.topology(), storm, options, ReplayObserver.NONE)
+                        .reasons())
+                .containsOnlyKeys("congested", "no_capacity");
+    }
+
+    @Test
     void inABurstTheSmallQueriesGetInThoughTheyComeLast() {
         List<TraceLine> trace = new ArrayList<>();
         for (int i = 0; i < 2100; i++) {
