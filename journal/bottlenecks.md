@@ -125,13 +125,65 @@ By my reckoning their batches held all 128 of a client's connections, so a query
 
 Two changes went in together. The allowance shrinks while even the quickest answers are slow, as in CoDel. And a client
 gathers steeply longer as its connections run out. A fixed, smaller allowance was not tried: on a WAN whose usual wait is
-longer, it would feed on itself down to 200 open queries. [The result](../docs/performance.md#overload) is better, but not steady.
+longer, it would feed on itself down to 200 open queries. The result was better, but not steady (see 9).
 
 ## 8. One hundred sites on one machine
 
 With ten cells, the agents spent 15 cores on probes. Stretching large rounds of probes while echoes queue, with the full compiler in
 place of the quick one, left that at 13 and the median wait at 0.5 s, so it was dropped. At 120 sites the slowest part of the interface is
 `replay`. Planning is 44% of it and the next item 7%, so nothing was changed.
+
+## 9. Hiccups in an overload
+
+One overload run of two had slowed to 82% of the peak, with a p99 of 8.5 s and 52 queries rejected as `unreachable`. Its logs
+were gone, and two plain runs on a busy machine showed none of this. So I logged the leader's queues and the age of its echoes,
+and added faults, with each replica on one core. I cannot say which of these that first run met.
+
+| added fault | before | after |
+| --- | --- | --- |
+| One or five busy loops on the leader's core | Slower, and echoes up to 460 ms old, but nothing else | |
+| The followers paused for 0.9 s, an agent for 0.7 s, the leader for 0.8 s | 237 `unreachable`, all in the agent's pause | None in two runs; p99 2.4 and 1.6 s |
+| The leader paused for 1.5 s, and so replaced | 13,000 a second, p99 13.0 s | 17,200 a second, p99 4.8 s |
+
+On one core the leader's own young collections took up to 400 ms, so such pauses are not far-fetched. There were three causes.
+
+- **The grace was spent in the queue.** A query waits up to a second for a silent site, counted from its arrival. The rejected
+  ones were 1.0 to 1.5 s old, and the leader did not count as strained, since its sweeps and most echoes were on time. A queue
+  is now strain. That alone would answer 429 for a dead site as long as the overload lasts, so long silence is exempt. Counting the
+  grace from the first plan would have kept a decision from coming within 2 s.
+- **Echoes lay unread.** They have their own connection, but not their own event loop, and Netty reads up to a megabyte from each
+  connection in its turn. A new leader heard echoes after 1.9 s, gave up on all 48 sites and links twice, and decided almost nothing for
+  4 s. With one read a turn, the oldest echo was 0.65 s old and it gave up on one. The p99 stayed at 13 s.
+- **The client took a stalled cell for dead nodes.** It asks a silent node for `/health`, which commits a record and so hangs with
+  the leader. It then moved 16,500 open queries to other nodes. Their outcome was now unknown, so they were retried through every 429, among
+  three times too many new ones. After a 429 the client now asks for something that needs no cell. Doing so always would keep a client at
+  a node that is cut off.
+
+## 10. Booking while the helpers plan
+
+The comparison with the peer had given 36,000 to 52,000 a second, so I looked at each thread on idle virtual machines. The same code gave
+34,000 to 43,000 in a run whose cores waited 179 s in all for the host, and 59,000 to 66,000 when they waited 1 s.
+
+At that rate the leader's thread ran 85% of the time and waited for a core for most of the rest. A quarter of its work was its share of
+the drafts. So I let it book each draft as soon as it was ready, while the helpers planned on a frozen copy of the room and also listed
+the proofs that each placement needs. These are unaudited runs of `peak`, by the mean of the last three spells of 5 s. Rows of a group shared a host, in turn.
+
+| group | design | thousands a second, each run |
+| --- | --- | --- |
+| E | As before | 59, 62, 65 |
+| E | Booking meanwhile, three helpers that wake each other | 63, 64, 65 |
+| E | and five helpers | 63, 65, 66 |
+| F | As before, 120,000 offered | 63, 65 |
+| F | Booking meanwhile, five helpers | 65, 66 |
+| G | As before, 120,000 offered | 59, 60 |
+| G | Booking meanwhile, five helpers that the leader wakes, turns four times as long | 62, 63 |
+| G | As before, with the leader's thread at nice -15 | 61 |
+| G | Booking meanwhile as above, at nice -15 | 67 |
+
+The gain of 2 to 5% is within the spread, so it was dropped. In a profile of F's design the leader still planned for a third of its time, most likely since a
+helper gets a core too late for a job of a millisecond. And little room is left behind it: a follower's applying thread is 85 to 90% busy, and the machine
+keeps 23 of 32 cores busy. Of those the leader has 6, the followers 7, the agents 4.5 and the driver 5.5. A large gain needs less work everywhere,
+such as followers that store an entry's bytes without decoding and encoding them again. That was not tried.
 
 ## What misled me
 
