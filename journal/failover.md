@@ -82,6 +82,9 @@ keeps them, and looks ten times a second. After 1.15 s of silence, and 0.3 s mor
 it has a majority, it gives Ratis the order that a leader gives in a handover. The restart rule sees these requests like any
 others. The price is that a pause of 1.3 s now always costs a leader its lead, where it used to only sometimes.
 
+An empty log has term 0, and so has a new cell. So on a first start `Vigil` gave orders that Ratis refused, each with a
+warning. It now leaves that election to Ratis.
+
 ## The rehearsal
 
 It is the simulation's world, led through 5,000 queries, with every message taken through the formats. Planning a sample
@@ -111,8 +114,34 @@ The price is a slower `up` where 21 nodes share one machine. In the trials above
 whole command. Taken in turn at a load of 8 to 22, `up` took 5.8, 5.8 and 6.5 s at d99493d, and 7.9, 8.7 and 10.8 s at
 85c87e0, which also has larger heaps. Three replicas on a machine of 8 cores listened as soon as before.
 
-Class-data sharing was not tried. Its archive must be made for the very JVM and jars that run it, so every installation
-would need a further step.
+## The demo on two cores
+
+With the changes above it took 119 to 125 s on a busy machine, against 110 to 123 s at d99493d, and the idle cluster used 1.08
+cores in place of 0.89. There is no rehearsal on two cores. Over a third of the demo's processor time goes into starting 22 JVMs: 22%
+of that into loading classes and 21% into compiling. Once traffic runs the profile is flat, and both cores are full.
+
+I blamed the timer that each open connection had. It caused a seventh of the idle cluster's wake-ups, but little of its processor
+time. The rest is messages: probes, news and their receipts, each of which also crosses the emulator.
+
+Each pair ran side by side on two cores each, at a load of 40 to 90. Times are those of `up`, unless the row says otherwise.
+
+| change | effect | kept |
+| --- | --- | --- |
+| A timer for a connection only while a receipt is due | 7,900 wake-ups a second when idle, against 9,200 | no: the next is simpler |
+| One timer for each event loop | 7,900 too. The idle 0.66 cores did not change measurably. | yes |
+| No bytecode verifier | 28.3 s against 31.3 | yes |
+| Not asking for `/health` until the cells have leaders, since each node that is asked searches for them | 25.1 and 24.1 s against 26.3 and 24.7 | yes |
+| The emulator and the demo's workers start first. That JVM had needed 15 s for them, with a 23rd of the machine. | traffic begins after 25.7 and 23.7 s, against 29.5 and 28.2 | yes |
+| Class-data sharing, in place of skipping the verifier | 22.3 s against 29.3 | no |
+| Less inlining in the quick compiler | 24.8 s against 25.7, and nothing in the whole demo | no |
+| Compiling later | 30.4 s against 31.2, and more processor time afterwards | no |
+| Huge pages | nothing in the whole demo | no |
+
+An archive of classes must be made for the very JVM and jars that run it, which took 7 s. A first start, as the demo's mostly is,
+would gain nothing.
+
+In turn on a nearly idle machine, ebadd38 took 106, 103 and 106 s, and 80bb45f took 90, 93 and 95 s. The latter also has some work on
+overload. `up` on all 32 cores hardly changed: 8.8 to 9.1 s, and then 8.3 to 8.7. The rehearsals, which cost it 1.2 to 2.7 s, stay.
 
 ## A restart with 30 million decisions
 
@@ -128,6 +157,6 @@ pattern fits a brief silence or stall, after which the quarter of the queries th
 grace. That build gave sites 2.5 s of grace, and they have 1 s again. But what fell silent is not known. It did not
 happen in the three runs of earlier builds, nor in 50 s on 40 machines, and the large cluster could not be had a third time.
 
-The demo on two cores could be timed only at a load of 100 to 176, where it was starved. It took 111 s at d99493d, and
-103, 133, 139 and 148 s at 85c87e0, with median waits of 5 to 25 s. There is no rehearsal on two cores, but the idle
-cluster used 1.08 cores in place of 0.89. Each open connection has a timer, which is a likely part of that.
+The demo has little slack on two slow cores, and it collapses on one. There both builds fell behind until the median wait was about a
+minute, and ebadd38 ended with an exception when no node answered. One of its three timed runs on two cores failed too, with
+every query decided. That run's report was not kept, so the cause is not known.

@@ -69,6 +69,43 @@ A link's bill is a lower bound on its price, so a search now skips the links tha
 its peak rate, finding the next nearest site fell from 7% of the thread to under 2%. In replays, two alternating runs gave 14.0 and 14.5 µs
 before and 13.0 and 13.2 after on `day`. On `ocean` it gained nothing: 16.4 and 15.8 before, and 16.5 twice after.
 
+## Looking for a tenth more, with the same placements
+
+`ocean` takes 22 µs on one machine and 13 on another, and the aim is 20. A mean plan there makes 1.2 searches, restarts
+10 trees, settles 54 sites, opens 35 curves and takes 1.1 simplex steps. No method has over 7% of the profile.
+
+Runs on a shared machine differed by 20%, so the old and the new planner were put in one JVM. Both got every query of a replay
+(seed 4), and took turns to go first. Against itself the planner scored 1.00. These are the new time over the old, on the faster machine:
+
+| change | day | ocean | tail | wide | verdicts that differ |
+| --- | --- | --- | --- | --- | --- |
+| a flat array of link prices, with reachability folded in | 1.02 | 1.01 | 1.01 | | none |
+| that, plain comparisons for `Math.min` and `max`, and fewer divisions in a step | 1.00 | 1.00 | 1.00 | | none |
+| no simplex and no search for sites if only first segments were seen | 0.98 | 0.99 | 0.98 | | none |
+| that, and no branches in the heap or in the choice of links | 1.00 | 1.00 | 0.99 | 0.95 | none |
+| the third, with a link priced only when its site tops the heap | 1.04 | 1.10 | 1.07 | | 1 to 3 in 10,000 |
+
+None was kept: none pays for its lines, and none could be timed on the slower machine. I expected the third to save a
+tenth. The likely reason that it does not is that the time goes into the first touch of each curve, and the work that it skips
+only repeats what is in the cache.
+
+Two things are left. `Math.expm1` is a native call and 4.5% of the profile, and for links its result is multiplied by 0.
+And wider segments for large queries took `ocean` from 23 µs to 21 above, but they change placements.
+
+### Replay at 120 sites
+
+One cell replays `blink` at 8,900 queries a second on 120 sites and 33,000 on 12, once compiled. The first 40,000 queries
+run at 6,000 and 15,000. The larger estate ran under a profiler. At 120 sites the planner is 56% of the time, most of it the searches for the routes of outputs and joins.
+Then come the recount of endings for the prices, at 10%, and the scheduler's heap, at 5%. With a cell for each region of `wide`, the planner is
+28%, and most of the rest is the leaders' news and probes.
+
+| tried on `wide`, for 80,000 queries | seconds, side by side | output |
+| --- | --- | --- |
+| a ring of shallow heaps in the scheduler | 36.7 against 34.8 | the same |
+| the parallel collector and huge pages | 34.6 against 34.5 | the same |
+
+Neither was kept. A search that heads for its goal should save more, but it breaks ties another way, and so changes the output.
+
 ## Large queries
 
 The first guess at first ignored room for splittable inputs, and left the simplex to repair it. With 256 inputs and 20%
