@@ -19,8 +19,8 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // On a slow machine, the workers in this JVM would bury the demo's lines under stack traces.
-        System.setProperty("org.slf4j.simpleLogger.log.io.vertx.core.internal.threadchecker", "error");
+        // On a slow machine, the workers in this JVM would bury the demo's lines under warnings.
+        System.setProperty("org.slf4j.simpleLogger.log.io.vertx.core.impl.BlockedThreadChecker", "error");
         LoadReport report = new Demo(seconds, seed, System.out::println).run();
         System.out.println();
         report.lines().forEach(System.out::println);

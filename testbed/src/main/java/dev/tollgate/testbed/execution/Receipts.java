@@ -67,7 +67,7 @@ final class Receipts {
             return null;
         }
         if (!atSource.equals(atEnd)) {
-            return Fault.CHANGED;
+            return atEnd.bytes() < planned.get(stream).bytes() ? Fault.SHORT : Fault.CHANGED;
         }
         wholeStreams++;
         wholeBytes += atEnd.bytes();
