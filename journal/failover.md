@@ -159,4 +159,5 @@ happen in the three runs of earlier builds, nor in 50 s on 40 machines, and the 
 
 The demo has little slack on two slow cores, and it collapses on one. There both builds fell behind until the median wait was about a
 minute, and ebadd38 ended with an exception when no node answered. One of its three timed runs on two cores failed too, with
-every query decided. That run's report was not kept, so the cause is not known.
+every query decided. That run's report was not kept, so the cause is not known. Six more runs of it and six of 329cdf7, in pairs on
+three cores, all passed.
