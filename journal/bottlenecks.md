@@ -159,9 +159,13 @@ On one core the leader's own young collections took up to 400 ms, so such pauses
   three times too many new ones. After a 429 the client now asks for something that needs no cell. Doing so always would keep a client at
   a node that is cut off.
 
+[The runs since](../docs/performance.md#overload) had no false rejection and no long tail. Their rate still follows the host, so a share of the peak means little
+when the host changes between the two halves of a run.
+
 ## 10. Booking while the helpers plan
 
-The comparison with the peer had given 36,000 to 52,000 a second, so I looked at each thread on idle virtual machines. The same code gave
+At c71feaa, the comparison gave one cell 36,343, 38,807 and 51,749 a second, three cells 28,261, 42,801 and 32,891, and the peer 23,180,
+20,587 and 11,245, with stalls of seconds in its last two runs. So I looked at each thread on idle virtual machines. The same code gave
 34,000 to 43,000 in a run whose cores waited 179 s in all for the host, and 59,000 to 66,000 when they waited 1 s.
 
 At that rate the leader's thread ran 85% of the time and waited for a core for most of the rest. A quarter of its work was its share of
@@ -184,6 +188,8 @@ The gain of 2 to 5% is within the spread, so it was dropped. In a profile of F's
 helper gets a core too late for a job of a millisecond. And little room is left behind it: a follower's applying thread is 85 to 90% busy, and the machine
 keeps 23 of 32 cores busy. Of those the leader has 6, the followers 7, the agents 4.5 and the driver 5.5. A large gain needs less work everywhere,
 such as followers that store an entry's bytes without decoding and encoding them again. That was not tried.
+
+So [the present ratio](../docs/comparison.md#results) of 2.1 owes nothing to a faster leader. It was measured on a quieter host, where the peer is faster too.
 
 ## What misled me
 
