@@ -12,19 +12,20 @@ import pytest
 from tollgate import Client, Unavailable
 
 Asked = list[tuple[float, str | None]]
-Script = Callable[[list[int]], tuple[str, Asked]]
+Script = Callable[..., tuple[str, Asked]]
 
 
 @pytest.fixture
 def scripted() -> Iterator[Script]:
     """Starts a node that answers with the given statuses, and then with the last one for ever."""
 
-    def start(statuses: list[int]) -> tuple[str, Asked]:
+    def start(statuses: list[int], delay_s: float = 0) -> tuple[str, Asked]:
         asked: Asked = []
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 asked.append((time.monotonic(), self.headers["Authorization"]))
+                time.sleep(delay_s)
                 self.send_response(statuses[min(len(asked), len(statuses)) - 1])
                 self.send_header("Content-Type", "application/json")
                 self.send_header("Retry-After", "1")
@@ -45,6 +46,12 @@ def test_retry_after_bars_one_node_on_503_and_all_on_429(scripted: Script) -> No
     assert Client([first, second], token="s3cret\n").get("q") is not None
     assert [token for _, token in at_first + at_second] == ["Bearer s3cret"] * 3
     assert at_first[0][0] < at_second[0][0] <= at_first[1][0] - 1
+
+
+def test_two_nodes_that_are_slow_to_fail_do_not_keep_a_call_from_a_third(scripted: Script) -> None:
+    nodes = [scripted([503], 1.2), scripted([503], 1.2), scripted([200])]
+    assert Client([url for url, _ in nodes]).get("q") is not None
+    assert [len(asked) for _, asked in nodes] == [1, 1, 1]
 
 
 def test_patience_ends_with_the_last_cause(scripted: Script) -> None:

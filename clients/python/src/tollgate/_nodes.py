@@ -18,6 +18,8 @@ from .errors import Refused, Unavailable
 ANSWER_WITHIN_S = 1.0
 SOCKET_TIMEOUT_S = 3.0
 SHUN_S = 5.0
+# Two nodes that each take this long to fail could pass a call to and fro, while a third is sound.
+STALL_S = 0.5
 FIRST_PAUSE_S = 0.025
 LONGEST_PAUSE_S = 0.8
 
@@ -112,8 +114,9 @@ class Nodes:
         """Retries until a reply says something about the outcome. The deadline is by `time.monotonic`."""
         payload = None if body is None else json.dumps(body, allow_nan=False).encode()
         barred_until = dict.fromkeys(self._nodes, 0.0)
+        stalls = dict.fromkeys(self._nodes, 0)
         start, pause_s = time.monotonic(), 0.0
-        node = self._choose(barred_until)
+        node = self._choose(barred_until, stalls)
         while True:
             time.sleep(max(0.0, start - time.monotonic()))
             # One silent node must leave time to try another.
@@ -124,7 +127,9 @@ class Nodes:
                 return reply
             now = time.monotonic()
             barred_until[node] = now + (reply.retry_after_s or 0.25)
-            failed, node = node, self._choose(barred_until)
+            if reply.status != 429 and now - reply.sent_at > STALL_S:
+                stalls[node] += 1
+            failed, node = node, self._choose(barred_until, stalls)
             # A 503 speaks for one node. A 429 mostly speaks for the cell, which other nodes would only load further.
             wait_s = random.uniform(pause_s / 2, pause_s) + (reply.retry_after_s if reply.status == 429 else 0)
             start, pause_s = max(now + wait_s, barred_until[node]), min(LONGEST_PAUSE_S, 2 * pause_s + FIRST_PAUSE_S)
@@ -135,9 +140,11 @@ class Nodes:
         for node in self._nodes:
             node.close()
 
-    def _choose(self, barred_until: dict[Node, float]) -> Node:
+    def _choose(self, barred_until: dict[Node, float], stalls: dict[Node, int]) -> Node:
         now = time.monotonic()
-        return min(self._nodes, key=lambda node: (max(now, barred_until[node]), max(now, node.shunned_until)))
+        return min(
+            self._nodes, key=lambda node: (max(now, barred_until[node]), max(now, node.shunned_until), stalls[node])
+        )
 
 
 def _parse(response: http.client.HTTPResponse) -> dict[str, Any]:

@@ -54,6 +54,7 @@ final class Call {
     final long startedUs = ClientClock.micros();
     private final @Nullable HttpRequest document;
     private @Nullable Map<Node, Long> barredUntilUs;
+    private @Nullable Map<Node, Integer> stalls;
     long sentUs;
     int failures;
 
@@ -115,6 +116,18 @@ final class Call {
             barredUntilUs = new HashMap<>();
         }
         barredUntilUs.put(node, untilUs);
+    }
+
+    void stalledAt(Node node) {
+        if (stalls == null) {
+            stalls = new HashMap<>();
+        }
+        stalls.merge(node, 1, Integer::sum);
+    }
+
+    /** How often that node has kept it long, and then given no answer. */
+    int stallsAt(Node node) {
+        return stalls == null ? 0 : stalls.getOrDefault(node, 0);
     }
 
     long barredUntilUs(Node node) {

@@ -3,6 +3,7 @@ package dev.tollgate.client;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryId;
 import io.vertx.core.Context;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,8 @@ final class Dispatcher {
     private static final long LONGEST_PAUSE_US = 800_000;
     /** How long a call avoids a node that failed it without a Retry-After. */
     private static final long AVOID_US = 250_000;
+    /** Two nodes that each take this long to fail could pass a call to and fro, while a third is sound. */
+    private static final long STALL_US = 500_000;
     /** A submit that is pending this long after its max_wait_s tries another node. */
     private static final long OVERDUE_US = 5_000_000;
 
@@ -80,14 +83,21 @@ final class Dispatcher {
                 .add(call);
     }
 
-    /** The most preferred node that is up and will take the call now, or else the first to take it again. */
+    /**
+     * Of the nodes that are up and will take the call now, the most preferred that has stalled it least. If there is
+     * none, the first to take it again.
+     */
     private Node choose(Call call, long nowUs) {
+        Node best = null;
         for (Node node : nodes) {
             if (node.up() && call.barredUntilUs(node) <= nowUs) {
-                return node;
+                if (call.stallsAt(node) == 0) {
+                    return node;
+                }
+                best = best == null || call.stallsAt(node) < call.stallsAt(best) ? node : best;
             }
         }
-        return nodes.stream().min(Comparator.comparingLong(call::barredUntilUs)).orElseThrow();
+        return best != null ? best : Collections.min(nodes, Comparator.comparingLong(call::barredUntilUs));
     }
 
     private void replied(Node node, Call call, Reply reply) {
@@ -119,6 +129,9 @@ final class Dispatcher {
         // A 503 speaks for one node. A 429 mostly speaks for the cell, which other nodes would only load further.
         pauseUs += reply.status() == 429 ? retryAfterUs : 0;
         call.bar(node, nowUs + (retryAfterUs > 0 ? retryAfterUs : AVOID_US));
+        if (reply.status() != 429 && nowUs - call.sentUs > STALL_US) {
+            call.stalledAt(node);
+        }
         long soonestUs = Math.max(nowUs + pauseUs, call.barredUntilUs(choose(call, nowUs)));
         if (soonestUs > call.dueUs() + options.patience().toMillis() * 1000
                 || nodes.stream().allMatch(Node::untrusted)) {

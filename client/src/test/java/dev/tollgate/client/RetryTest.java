@@ -7,6 +7,7 @@ import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,19 @@ class RetryTest extends ClientRig {
         while (first.asked.isEmpty()) {
             client.get("q");
         }
+    }
+
+    @Test
+    void twoNodesThatAreSlowToFailDoNotKeepACallFromAThird() {
+        first.script = (op, id) -> FakeNode.after(1200, FakeNode.problem(503, 1));
+        second.script = first.script;
+        try (FakeNode third = new FakeNode()) {
+            List<URI> urls = List.of(first.url(), second.url(), third.url());
+            client(options -> ClientOptions.of(urls).withRecorder(recorded::add))
+                    .blocking()
+                    .submit(query("q"));
+        }
+        assertThat(recorded).extracting(Exchange::status).containsExactly(503, 503, 200);
     }
 
     @Test
