@@ -115,7 +115,7 @@ final class Curve {
 
     /** By what share the wall is higher for a very long query, to which a passing rise or dip matters little. */
     double steadying(double fill) {
-        return Double.isNaN(recentFill)
+        return form.steadiness() == 0 || Double.isNaN(recentFill)
                 ? 0
                 : form.steadiness() * Math.expm1(Math.min(1, wallGrowth * (recentFill - fill)));
     }
