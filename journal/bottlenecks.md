@@ -184,7 +184,7 @@ the proofs that each placement needs. These are unaudited runs of `peak`, by the
 | G | As before, with the leader's thread at nice -15 | 61 |
 | G | Booking meanwhile as above, at nice -15 | 67 |
 
-The gain of 2 to 5% is within the spread, so it was dropped. In a profile of F's design the leader still planned for a third of its time, most likely since a
+The gain of 2 to 5% is within the spread, so it was dropped. Commit 43069b7 has it. In a profile of F's design the leader still planned for a third of its time, most likely since a
 helper gets a core too late for a job of a millisecond. And little room is left behind it: a follower's applying thread is 85 to 90% busy, and the machine
 keeps 23 of 32 cores busy. Of those the leader has 6, the followers 7, the agents 4.5 and the driver 5.5. A large gain needs less work everywhere,
 such as followers that store an entry's bytes without decoding and encoding them again. That was not tried.

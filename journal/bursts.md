@@ -128,3 +128,32 @@ With bursts added to `whales`, `tail`, `hubs` and `ocean`, that toll gained noth
 
 The first cure judges by the price of a core, and so misses bursts that fill only a region or its links. The second is partial: `cheapest` admits
 59.7% of the work of that `whales`, so it stays under the 90% at which we aim.
+
+## Bursts on heavy tails
+
+Public traces have both, and none of our shapes did. So we added bursts to `tail` and to sizes from a power law. Three of those five traces closed
+under 75% of the gap. This round used `replay` itself. Commit b3f96a9 has the harness, the shapes and every option below.
+
+One burst showed the main cause. The toll was solved as if it were the only price, and each site's burst level came on top. So the first
+seconds refused too much, and the last queries took what was left, unsorted. The mean level now counts toward the toll.
+
+Entries are the percent of the gap closed, on seed 3. The search used seed 2, but seed 3 chose among the last few rows, so it flatters them a little.
+
+| design | `tail`, each 5 min | `tail`, each minute | power law, each 5 min | power law, each minute | mean of 13 shapes |
+| --- | --- | --- | --- | --- | --- |
+| as it stood | 70.6 | 81.3 | 65.8 | 68.2 | 73.1 |
+| 70% of the mean level counts toward the toll | 71.6 | 81.6 | 67.9 | 72.2 | 73.7 |
+| an evolution strategy over 23 constants, many of them new | 71.4 | 85.8 | 71.3 | 74.2 | 74.6 |
+| **all of the level counts, levels learn faster, sites' pace walls are lower, and a query that ends early in a burst pays less** | 71.9 | 84.1 | 70.5 | 73.8 | 74.6 |
+
+The admitted work moved by a point at most. On seed 5, which was scored once, `cron` went from 77.1 to 78.2, `sloppy` from 69.5 to 71.0, and `gusts` from 56.7 to 56.5.
+
+| what did not help | result |
+| --- | --- |
+| A toll that fades out after the burst, for the usual queries that follow | 0.1 points in the mean |
+| A wall ahead of a burst | nothing |
+| A toll that clears against the room of the region that the burst reads | `raids` gained 0.5 at best, and lost up to 3. I had taken its refusals for bad sorting, but the threshold only differs from burst to burst. |
+| Giving up 20% of the work between bursts, not 12% | about 2 points, but four shapes were then under 90% of `cheapest`'s work |
+| Holding the work at 90% by feedback, from a shadow pool that admits whatever fits | Not built. Tried on paper against 21 traces, such a pool missed `cheapest`'s work by -10 to +8%, and by 68% on `hubs`. That is more than there is to spend. |
+
+With a burst each minute on a power law, both aims cannot be had from these prices: with no toll ahead at all, seed 2 keeps 91% of the work and closes 63% of the gap.

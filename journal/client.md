@@ -83,3 +83,6 @@ left.
   afterwards. It now tags only the IDs that the histories hold.
 - At 15,000 queries a second, `load` was up to 1.8 s late in sending, and its collector paused for up to 487 ms with
   280,000 leases held. The report has `sender_lag_ms`, so that such a run is not taken for a measurement of the cluster.
+- On separate machines, a site that could hear no other was still in its clients' reach. Each of its two nodes took 6 s to answer 503, by when
+  the other was no longer barred. So calls went to and fro for all 20 s, and never tried the sound nodes on their list. A node that is slow to fail a call
+  now comes last for that call. Rotating after every failure would have taken calls to distant nodes in each election and overload.

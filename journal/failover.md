@@ -155,9 +155,10 @@ the replay, at a cost to the rate, and were not needed.
 In both of the last two runs on 261 machines, about 23 s after the loss, p99 rose to 2 s for two or three seconds. The
 pattern fits a brief silence or stall, after which the quarter of the queries that need the dead site wait out a new
 grace. That build gave sites 2.5 s of grace, and they have 1 s again. But what fell silent is not known. It did not
-happen in the three runs of earlier builds, nor in 50 s on 40 machines, and the large cluster could not be had a third time.
+happen in the three runs of earlier builds, nor in 50 s on 40 machines, and the large cluster could not be had a third time. Nor did it
+happen at 329cdf7, in 50 s on 101 machines with 100 sites, ten cells and 2,500 queries a second at the hurt one.
 
 The demo has little slack on two slow cores, and it collapses on one. There both builds fell behind until the median wait was about a
-minute, and ebadd38 ended with an exception when no node answered. One of its three timed runs on two cores failed too, with
-every query decided. That run's report was not kept, so the cause is not known. Six more runs of it and six of 329cdf7, in pairs on
-three cores, all passed.
+minute, and ebadd38 ended with an exception when no node answered. One of its three timed runs on two cores failed too, and
+its report was not kept. The next failure said that one stream had arrived changed, in a query that had already failed. Starved workers had cut
+streams short, and the check called such a stream changed if its source's note came last. A test shows that false alarm, and it is fixed.

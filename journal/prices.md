@@ -151,6 +151,15 @@ charging short queries more of the links', took `tail` from 0.229 to 0.223 over 
 Seed 1 was then scored: `day` 0.865, and `tail` 0.203, which still misses 0.20. The three ideas that gain 1.9% together might
 close that. We left them out, since they add a histogram and a trend, gain nothing on `day`, and give up 0.7 points of work.
 
+### A fourth try at `tail`
+
+It used `replay` itself, over seeds 2 to 9, where the mean was 0.2155. Commit b3f96a9 has the harness. Twelve constants were moved one at a time, and the
+best of them together: all stayed within 0.003, or were worse. Charging long queries by the whole estate's fill to come gave 0.2147. A second look of 1 s gave
+0.2125, which on seed 1 would be about 0.200, but it is longer than news can take. Nothing was changed.
+
+On `tail-3`, refusing the queries with the most work for their value, until as much work is gone, would cost 0.134 and not 0.210. So a third of the
+refusals are the price of thresholds that differ by place and time, some of which no policy can avoid.
+
 ### Traffic unlike our own
 
 We bent the basic generator in 22 ways, and ran each once in `replay`, after the constants were fixed.
@@ -195,6 +204,7 @@ Here end times gain nothing that stands out from the noise. They are the first t
 | The throughput benchmark: batches looked like bursts many times a second. | A burst must outweigh 0.3 s of the usual traffic, and ask for 2% of the cores. |
 | A fault run: a new leader took the backlog of its election for a burst, and refused most of it. | No burst is detected in a leader's first 3 s. |
 | A real engine: after a few tiny queries, three cents of transfer kept a large one from an idle site. | One ordinary hop costs at most 0.4 of a query's own value. |
+| `storm` with 12 cells and no fault: 16 queries were `unreachable`. Each had lost a race for room, and its next plan had too little time for a loan. | Such a plan fails with the reason of the one before. A first plan whose loan is late still says `unreachable`: once in 129,001 queries of `raids` under `cheapest`. |
 | A live run: minutes after a spell of very high values, a nearly empty estate refused half of the ordinary queries. | See [slumps](slumps.md). |
 
 ## After a failover

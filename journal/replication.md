@@ -53,7 +53,11 @@ two answers during that handover was 0.28 s.
   the entry and depose the leader, and the retry would do it again. A large batch now goes in pieces of 1 MiB.
 - **Ratis lets a leader step down only when it has nothing to log.** Under load, one that could send but not hear kept
   its followers from an election, and the cell decided nothing for the 22 s that the cut was watched. `Abdication` now
-  steps down after 2.5 s without a majority, and the cell decides again after about 8 s.
+  steps down after 2.5 s without a majority.
+- **Ratis restarts a follower's timer on each pre-vote that it grants.** So that leader, once deposed, could still keep the others from
+  electing anyone, in one cut for over 45 s. `Canvass` sends a pre-vote only to a replica that has answered a survey. My first version
+  surveyed in every round, and replicas 900 ms apart then never elected anyone, so an answer now counts for 5 s. Refusing the old leader's
+  pre-votes at the followers would not have stopped any other deaf replica. [The figures](fault-tests.md) are from the independent check.
 - **Ratis ends the process** when its port is taken, and installs a handler that does so when any thread dies. Both are
   switched off.
 

@@ -85,12 +85,12 @@ Runs on a shared machine differed by 20%, so the old and the new planner were pu
 | that, and no branches in the heap or in the choice of links | 1.00 | 1.00 | 0.99 | 0.95 | none |
 | the third, with a link priced only when its site tops the heap | 1.04 | 1.10 | 1.07 | | 1 to 3 in 10,000 |
 
-None was kept: none pays for its lines, and none could be timed on the slower machine. I expected the third to save a
+None was kept: none pays for its lines, and none could be timed on the slower machine. Commit 366322e has the fourth. I expected the third to save a
 tenth. The likely reason that it does not is that the time goes into the first touch of each curve, and the work that it skips
 only repeats what is in the cache.
 
-Two things are left. `Math.expm1` is a native call and 4.5% of the profile, and for links its result is multiplied by 0.
-And wider segments for large queries took `ocean` from 23 µs to 21 above, but they change placements.
+`Math.expm1` is a native call and was 4.5% of the profile, though for links its result was multiplied by 0. They now skip it.
+Wider segments for large queries took `ocean` from 23 µs to 21 above, but they change placements.
 
 ### Replay at 120 sites
 
