@@ -89,7 +89,8 @@ None was kept: none pays for its lines, and none could be timed on the slower ma
 tenth. The likely reason that it does not is that the time goes into the first touch of each curve, and the work that it skips
 only repeats what is in the cache.
 
-`Math.expm1` is a native call and was 4.5% of the profile, though for links its result was multiplied by 0. They now skip it.
+`Math.expm1` is a native call and was 4.5% of the profile, though for links its result was multiplied by 0. They now skip it. In turn on a
+noisy host that made no difference that could be seen: `ocean` took 26.7, 26.0 and 29.7 µs before, and 30.1 and 25.1 after. A third run timed out.
 Wider segments for large queries took `ocean` from 23 µs to 21 above, but they change placements.
 
 ### Replay at 120 sites
