@@ -146,3 +146,83 @@ The load average was 65 to 201. Two changes to the prices alone followed 534c3ce
   prices is not the cause. It looks like the spell after high values again. We did not confirm that, and it is open.
 - In `peak`, one of three kills raised the p99 wait of unrelated queries from 341 to 1,174 ms, at a load average of 91. We did not
   rerun it. Of the queries that the elections held up, 90% to 94% were admitted.
+
+## The check of 9f3203b
+
+A new driver and checker were written in Python, from the promises and the public interface alone. They are not in the repository.
+
+The driver sends single requests and batches to any node of the 12 sites, far above their capacity and with a tenant's
+quota. It retries, sends conflicting queries, waits, renews, completes, cancels and abandons leases. Meanwhile it draws from 24 kinds
+of fault: kills, pauses and cuts of leaders, agents, sites and regions, one-way cuts, blackouts, and old, empty and torn disks.
+Three of them leave records on a bare majority, stop the leader, and damage the other holders.
+
+| promise | what the checker holds | planted in a record, and caught |
+| --- | --- | --- |
+| 1 | Each cell's books, all histories together, and what clients were entitled to at one time stay within capacity. Placements obey their queries. | A reservation above a site's cores. |
+| 2 | Every reply has the history's one decision. No read is stale, and no page of the history changes. | A changed decision, and a forgotten one. |
+| 3 | Each admission has one release, and none expires within a `remaining_s`. At the end each resource can be taken whole. | A second release, a missing one, and an early expiry. |
+| 4 | No admission uses what was down since its query was first sent, or for 2 s. | A part on a dead site. |
+
+### Runs
+
+The seeds were chosen beforehand. The code changed twice during the check, which then began again with the same seeds.
+No run broke a promise or missed a target.
+
+| commit | `faults --seed 60413` | 20,000 simulation seeds | the driver's queries, with three replicas and with five |
+| --- | --- | --- | --- |
+| ebadd38 | not run | not run | 26,310 and 23,093, with other seeds |
+| 329cdf7 | `peak`, `grab`, `site-crashes` and `continent` | pass | 146,453, and not run |
+| 46d2cea | all 16 | pass | 124,083 and 127,935 |
+| 9f3203b | all 16 | pass | 125,054 and 132,746 |
+
+The driver's last two runs made 1,369,991 requests under 62 faults. In each, all 56 resources and quotas reached 95%, and none
+passed 100%. Of their 122,199 admissions, 23,728 were made while a site or link was down. Of 31,466 expiries, the earliest
+came 1 ms after the promised time.
+
+With five replicas, Ratis once refused an append that began at index 0 but named a later entry as the previous one, and once failed to
+move a follower's next index. Every replica caught up all the same. The cause was not traced.
+
+Earlier independent drivers broke no promise on 6d7e905, with 631,647 queries, nor on 85c87e0, with five replicas and 595,625. At
+a226d60, all 16 scenarios passed with seed 8317 and missed no target, in 812,962 requests at load averages well over 100.
+So the two misses of 534c3ce have not come back. The simulation's one run of 100,000 seeds was at b5c5408, and all passed.
+
+### A leader that cannot hear
+
+The guarantees said that it costs its cell about 8 s. `one-way` could not show otherwise: it heals the cut after 7 s, and has
+no target of time. So the driver kept each cut until the cell answered, for up to 45 s.
+
+| commit | cuts | median | over 10 s | longest |
+| --- | --- | --- | --- | --- |
+| ebadd38 | 24 | 8.2 s | 8 | 35 s, and once no answer in 45 s |
+| 6d7c044 | 27 | 4.4 s | 0 | 10.0 s |
+| 9f3203b | 14 | 4.5 s | 1 | 10.7 s |
+
+In each of the first two rows, one cut missed the leader and cost 0.5 s.
+
+Ratis's log showed [the cause](replication.md#what-went-wrong): the deposed leader's pre-votes kept restarting its followers' timers. A leader that
+was not the preferred one also stepped down after 7 s in place of 3, since a survey blocked the same thread.
+
+The first cure, 6d7c044, needed two round trips in each round of pre-votes. With replicas 900 ms apart, `up` then found no
+leader in 180 s. f7e06c4 mended that. Distant replicas still seem to elect more slowly than before, in five kills each:
+
+| `rtt_ms` | ebadd38 | 329cdf7, whose replicas are those of 9f3203b |
+| --- | --- | --- |
+| 410 | 3.7 to 5.1 s | 4.1 to 8.6 s |
+| 600 | 5.1 to 8.3 s | 6.0 to 12.4 s |
+| 900 | 4.3 to 8.9 s | 4.3 to 17.7 s |
+
+Only `CanvassTest` guards these two fixes. No scenario would notice if either fault came back.
+
+### The tests changed since d99493d
+
+No scenario, simulation check or model changed, and the audit changed only in how it stores its evidence. These others did:
+
+| change | verdict |
+| --- | --- |
+| A missed burst | Weaker, as the behaviour changed. The schedule was dropped after one miss, and now must be gone after three. |
+| A schedule's carry-over to a new leader | It no longer asserted the next burst's time. A new test does. |
+| Bursts with no schedule | Weaker: one exact case became fewer than 20 mistakes in 200 random ones. |
+| `LeaderTest` | Two refusals get 600 ms, in place of 400 and 10, for the second look. |
+| `ThrottleTest` | The wait must be half as long, but only in the last 5 s of 10. |
+| `RoutingTest` | It skips other messages while it waits for the news. |
+| `Receipts` calls a short stream short, whichever note comes first | As strict. A whole stream with a wrong checksum is still called changed. |
