@@ -179,8 +179,8 @@ The driver's last two runs made 1,369,991 requests under 62 faults. In each, all
 passed 100%. Of their 122,199 admissions, 23,728 were made while a site or link was down. Of 31,466 expiries, the earliest
 came 1 ms after the promised time.
 
-With five replicas, Ratis once refused an append that began at index 0 but named a later entry as the previous one, and once failed to
-move a follower's next index. Every replica caught up all the same. The cause was not traced.
+With five replicas, Ratis once refused an append that began at index 0 but named a later entry as the previous one. With three, an
+appender once failed as it lowered a follower's next index. Every replica caught up all the same. The cause was not traced.
 
 Earlier independent drivers broke no promise on 6d7e905, with 631,647 queries, nor on 85c87e0, with five replicas and 595,625. At
 a226d60, all 16 scenarios passed with seed 8317 and missed no target, in 812,962 requests at load averages well over 100.
