@@ -184,7 +184,7 @@ appender once failed as it lowered a follower's next index. Every replica caught
 
 Earlier independent drivers broke no promise on 6d7e905, with 631,647 queries, nor on 85c87e0, with five replicas and 595,625. At
 a226d60, all 16 scenarios passed with seed 8317 and missed no target, in 812,962 requests at load averages well over 100.
-So the two misses of 534c3ce have not come back. The simulation's one run of 100,000 seeds was at b5c5408, and all passed.
+So the two misses of 534c3ce have not come back. The simulation's first run of 100,000 seeds was at b5c5408, and all passed.
 
 ### A leader that cannot hear
 
