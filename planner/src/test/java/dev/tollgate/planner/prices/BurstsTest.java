@@ -99,10 +99,7 @@ class BurstsTest {
 
     @Test
     void theScheduleOfBurstsCarriesOverToAnotherClock() {
-        Market market = new Market(0);
-        Curves curves = new Curves(market.estate);
-        Bursts bursts =
-                new Bursts(market.estate, curves, new Peers(market.estate, 0, curves), EnumSet.allOf(Skill.class));
+        Bursts bursts = freshBursts(new Market(0));
         bursts.read(DoubleBuffer.wrap(new double[] {2, 0, -100, 1, 1000, 1}), 5000);
         DoubleStream.Builder out = DoubleStream.builder();
         bursts.write(out, 5050);
@@ -112,9 +109,7 @@ class BurstsTest {
     @Test
     void aSuccessorExpectsTheNextBurstAtItsOwnClocksTime() {
         Market market = new Market(0);
-        Curves curves = new Curves(market.estate);
-        Bursts bursts =
-                new Bursts(market.estate, curves, new Peers(market.estate, 0, curves), EnumSet.allOf(Skill.class));
+        Bursts bursts = freshBursts(market);
         double[] notes = {2, 0, -250, 1, 1000, 1, -150, 1, 1000, 1, -50, 1, 1000, 1};
         bursts.read(DoubleBuffer.wrap(notes), 5000);
         for (int i = 0; i < 100; i++) {
@@ -137,6 +132,11 @@ class BurstsTest {
         assertThat(hot.paceCost(0.8, 0.001, 0.5)).isGreaterThan(3 * onPace);
         assertThat(hot.paceCost(0.8, 0.001, 0.1)).isLessThan(onPace / 10);
         assertThat(cold.paceCost(0.55, 0.001, 0.5)).isLessThan(onPace / 1000);
+    }
+
+    private static Bursts freshBursts(Market market) {
+        Curves curves = new Curves(market.estate);
+        return new Bursts(market.estate, curves, new Peers(market.estate, 0, curves), EnumSet.allOf(Skill.class));
     }
 
     private static BurstCurve afterBurst(double calmFill, double peakFill) {
