@@ -8,24 +8,27 @@
   <description>Admits analytics queries, and places their work across distant data centers.</description>
 
   <modules>
-    <module>model</module>
-    <module>formats</module>
-    <module>planner</module>
-    <module>ledger</module>
-    <module>admission</module>
-    <module>node</module>
-    <module>replica</module>
-    <module>server</module>
-    <module>worker</module>
-    <module>client</module>
-    <module>audit</module>
-    <module>simulation</module>
-    <module>analysis</module>
-    <module>trino</module>
-    <module>testbed</module>
-    <module>cli</module>
-    <module>benchmarks</module>
-    <module>peer</module>
+    <module>core/model</module>
+    <module>core/formats</module>
+    <module>core/ledger</module>
+    <module>core/placement</module>
+    <module>core/admission</module>
+    <module>core/pricing</module>
+    <module>runtime/transport</module>
+    <module>runtime/replica</module>
+    <module>runtime/server</module>
+    <module>runtime/worker</module>
+    <module>clients/java</module>
+    <module>integrations/trino</module>
+    <module>tools/cli</module>
+    <module>tools/analysis</module>
+    <module>tools/audit</module>
+    <module>tools/replay</module>
+    <module>tools/deploy</module>
+    <module>testing/simulation</module>
+    <module>testing/testbed</module>
+    <module>testing/benchmarks</module>
+    <module>testing/etcd-peer</module>
   </modules>
 
   <properties>

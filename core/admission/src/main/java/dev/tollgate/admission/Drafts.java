@@ -1,0 +1,114 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Resource;
+import dev.tollgate.placement.Planner;
+import dev.tollgate.placement.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a queue of small queries side by side, all against the same room. They are then booked one by one, and a draft
+ * is thrown away if those before it have noticeably changed the room that it uses.
+ */
+final class Drafts {
+    private static final int PLANNERS = 4;
+
+    /** Fewer are not worth waking other threads for. */
+    private static final int FEWEST = 32;
+
+    /** Queries that together need more of the estate's cores would spoil each other's drafts. */
+    private static final double MOST_OF_ESTATE = 0.005;
+
+    // A draft stands while no more than these shares of each of its resources have been booked since it was made.
+    private static final double MOST_OF_CAPACITY = 0.01;
+    private static final double MOST_OF_FREE = 0.25;
+
+    /** @param claims null for a refusal */
+    record Draft(Verdict verdict, @Nullable Claims claims) {}
+
+    private final LeaderContext term;
+    private final ResourceStates stocks;
+    private final ToDoubleFunction<Attempt> values;
+    private final List<Planner> planners = new ArrayList<>();
+    private final long[] freeWhenDrafted;
+    private final double mostCores;
+    private @Nullable Draft[] drafts = new Draft[0];
+
+    /** It serves one version of the estate. */
+    Drafts(LeaderContext term, ToDoubleFunction<Attempt> values) {
+        this.values = values;
+        this.term = term;
+        stocks = term.stocks();
+        freeWhenDrafted = new long[stocks.count()];
+        mostCores = MOST_OF_ESTATE
+                * IntStream.range(0, stocks.count())
+                        .mapToObj(stocks.estate()::resource)
+                        .filter(resource -> resource.kind() == Resource.Kind.COMPUTE)
+                        .mapToLong(Resource::capacity)
+                        .sum()
+                / 1000;
+    }
+
+    /** Drafts the leading attempts, if that pays, and forgets earlier drafts. */
+    void make(List<Attempt> due) {
+        int count = smallAndNew(due);
+        drafts = new Draft[count < FEWEST ? 0 : count];
+        if (drafts.length == 0) {
+            return;
+        }
+        for (int resource = 0; resource < freeWhenDrafted.length; resource++) {
+            freeWhenDrafted[resource] = stocks.free(resource);
+        }
+        while (planners.size() < PLANNERS) {
+            planners.add(term.pricing().newPlanner());
+        }
+        List<IntConsumer> hands = new ArrayList<>();
+        planners.forEach(planner -> hands.add(place -> drafts[place] = draft(planner, due.get(place))));
+        term.outbox().sideBySide(count, hands);
+    }
+
+    /** The draft for that place in the queue, if it still stands. A refusal does, since the room has only shrunk. */
+    @Nullable
+    Draft standing(int place) {
+        Draft draft = place < drafts.length ? drafts[place] : null;
+        Claims claims = draft == null ? null : draft.claims();
+        for (int claim = 0; claims != null && claim < claims.size(); claim++) {
+            ResourceState stock = stocks.get(claims.resources()[claim]);
+            long before = freeWhenDrafted[stock.index];
+            double tolerance = Math.min(MOST_OF_CAPACITY * stock.capacity(), MOST_OF_FREE * before);
+            if (claims.amounts()[claim] > stock.free() || before - stock.free() > tolerance) {
+                return null;
+            }
+        }
+        return draft;
+    }
+
+    /** One that has waited may hold room, which it gives up only when its turn comes. */
+    private int smallAndNew(List<Attempt> due) {
+        int count = 0;
+        for (double cores = 0; count < due.size(); count++) {
+            cores += due.get(count).query.cores();
+            if (cores > mostCores || due.get(count).looks > 0) {
+                break;
+            }
+        }
+        return count;
+    }
+
+    private Draft draft(Planner planner, Attempt attempt) {
+        Verdict verdict = planner.plan(attempt.query, values.applyAsDouble(attempt), stocks);
+        return new Draft(
+                verdict,
+                verdict instanceof Verdict.Place place
+                        ? Claims.of(
+                                stocks.estate(),
+                                attempt.query.tenant(),
+                                place.admission().placement().reserved())
+                        : null);
+    }
+}

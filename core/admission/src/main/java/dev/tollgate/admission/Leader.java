@@ -1,0 +1,175 @@
+package dev.tollgate.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Decisions;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.Decision;
+import dev.tollgate.placement.Policy;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/**
+ * A cell's leader, for one epoch. It plans ahead of the log, and is thrown away when the epoch ends. One thread calls
+ * it, with times in microseconds of a monotonic clock. Only {@link #advance} acts on the world.
+ */
+public final class Leader {
+    static final Answer RESIGNED = new Answer.Unavailable("The cell is changing its leader.");
+
+    public static final Answer OVERLOADED =
+            new Answer.Overloaded("The cell has more queries than it can decide in time.");
+
+    private static final long SWEEP_PERIOD = 100 * Timeline.MILLISECOND;
+
+    private final LeaderContext term;
+    private final Timeline time;
+    private final ResourceStates stocks;
+    private final QueryHandler frontDesk;
+    private final Pipeline pipeline;
+    private final Exchange exchange;
+    private final AdminHandler backOffice;
+    private final LeaseClock leaseClock;
+    private final PriceCheckpoint notebook;
+    private final BitSet unsettled = new BitSet();
+    private boolean reclaiming;
+
+    /**
+     * Starts to lead.
+     *
+     * @param opening the result of committing {@link Batch#opening}
+     * @param node where echoes should be sent
+     */
+    public Leader(Applied opening, String node, Decisions decisions, Policy policy, Outbox outbox, long nowMicros) {
+        term = LeaderContext.open(opening, node, policy, outbox, nowMicros);
+        time = term.time();
+        stocks = term.stocks();
+        frontDesk = new QueryHandler(term, decisions);
+        pipeline = frontDesk.pipeline();
+        exchange = new Exchange(term);
+        backOffice = new AdminHandler(term, exchange, pipeline.waitingRoom());
+        leaseClock = new LeaseClock(term);
+        notebook = new PriceCheckpoint(term, opening.notes());
+        time.at(nowMicros, this::sweep);
+    }
+
+    /** The reply is called exactly once, on this thread. */
+    public void request(Request request, Consumer<Answer> reply, long nowMicros) {
+        time.moveTo(nowMicros);
+        if (request instanceof Request.Submit submit) {
+            frontDesk.submit(submit.query(), submit.timeoutMs(), reply);
+        } else if (request instanceof Request.Complete complete) {
+            frontDesk.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
+        } else if (request instanceof Request.Renew renew) {
+            frontDesk.renew(renew.id(), reply);
+        } else if (request instanceof Request.Get get) {
+            frontDesk.act(new Entry.Read(get.id()), get.id(), reply);
+        } else if (request instanceof Request.Cancel cancel) {
+            frontDesk.act(new Entry.Cancel(cancel.id()), cancel.id(), reply);
+        } else if (request instanceof Request.Quote quote) {
+            frontDesk.quote(quote.query(), reply);
+        } else if (request instanceof Request.Amend amend) {
+            backOffice.amend(amend.topology(), amend.baseVersion(), reply);
+        } else if (request instanceof Request.Fence fence) {
+            backOffice.fence(fence.cell(), reply);
+        } else if (request instanceof Request.Report) {
+            backOffice.report(reply);
+        } else {
+            backOffice.sync(reply);
+        }
+    }
+
+    public void receive(Message message, long nowMicros) {
+        time.moveTo(nowMicros);
+        boolean recovered = message instanceof Message.Echo echo
+                ? pipeline.proofs().hear(echo)
+                : message instanceof Message.Gossip news && exchange.hear(news);
+        if (recovered) {
+            pipeline.waitingRoom().somethingRecovered();
+        }
+    }
+
+    /** Takes the result of the oldest batch that this leader proposed and has not had back. */
+    public void applied(Applied applied, long nowMicros) {
+        time.moveTo(nowMicros);
+        if (stocks.takeUp(applied.books())) {
+            term.patience().takeUp(stocks.estate());
+            pipeline.takeUpEstate();
+        }
+        term.proposals().applied(applied);
+        for (Decided ended : applied.released()) {
+            term.pricing()
+                    .released(
+                            requireNonNull(ended.query()),
+                            ((Decision.Admission) ended.decision()).placement(),
+                            time.nowS());
+        }
+    }
+
+    /**
+     * Plans, proposes and sends. Call it after each group of inputs, and at the time that it returns, which may be now.
+     *
+     * @param wallMs the wall clock, which only labels events
+     */
+    public long advance(long nowMicros, long wallMs) {
+        time.moveTo(nowMicros);
+        time.runDue();
+        leaseClock.tickIfDue(reclaiming || stocks.books().liveLeases() > 0);
+        reviewChanges();
+        pipeline.proposeSecured();
+        pipeline.planSome();
+        reviewChanges();
+        settleLoans();
+        term.proposals().flushIfDue(wallMs);
+        pipeline.proofs().sendIfDue();
+        long next = Math.min(exchange.sendDue(), Math.min(time.nextDue(), pipeline.nextDue()));
+        return stocks.changed().isEmpty()
+                ? Math.max(time.now(), Math.min(next, term.proposals().nextFlush()))
+                : time.now();
+    }
+
+    /** What {@link Request.Report} answers, but with no proof that this still leads, and with no effect. */
+    public CellReport peek() {
+        return backOffice.cellReport();
+    }
+
+    /** Whether it would refuse a new query now, which whoever feeds it can do more cheaply. */
+    public boolean overloaded() {
+        return pipeline.overloaded();
+    }
+
+    /** Tells every open request to try again. The leader must not be used afterwards. */
+    public void resign() {
+        term.proposals().abandon();
+        frontDesk.resign();
+    }
+
+    /** A review may drop a booking, and so change further stocks. */
+    private void reviewChanges() {
+        while (!stocks.changed().isEmpty()) {
+            for (ResourceState stock : stocks.takeChanged()) {
+                exchange.recount(stock);
+                pipeline.review(stock);
+                unsettled.set(stock.index);
+            }
+        }
+    }
+
+    /** It comes after planning, so that a query whose loan fell short can use the part that came. */
+    private void settleLoans() {
+        for (int resource = unsettled.nextSetBit(0); resource >= 0; resource = unsettled.nextSetBit(resource + 1)) {
+            exchange.settle(stocks.get(resource));
+        }
+        unsettled.clear();
+    }
+
+    private void sweep() {
+        term.patience().review(SWEEP_PERIOD, pipeline.queueDelay(), stocks);
+        pipeline.proofs().sweep();
+        reclaiming = exchange.sweep();
+        term.pricing().advance(stocks, time.nowS());
+        notebook.writeIfDue();
+        time.at(time.now() + SWEEP_PERIOD, this::sweep);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tollgate.admission;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tollgate.model.ClusterConfig;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What leaders and agents tell each other. Any of them may be lost, repeated, late or out of order. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Message {
+    /** From a leader to a site, which answers, and sends a crossing over its link to each of {@code neighbours}. */
+    record Probe(String replyTo, long epoch, long nonce, List<String> neighbours) implements Message {}
+
+    /** From one site to the next. It must travel over their own link, and never around it. */
+    record Crossing(String replyTo, long epoch, long nonce, String from) implements Message {}
+
+    /** From site {@code to} back to the leader: proof of the link, or of the site if {@code from} is the same. */
+    record Echo(long epoch, long nonce, String from, String to, long healthyMillicores) implements Message {}
+
+    /**
+     * From one leader to another: all that it has to say, so that only the latest counts.
+     *
+     * @param charter set if the receiver was last heard with an earlier version
+     * @param asOwner about the sender's resources
+     * @param asBorrower about the receiver's resources
+     */
+    @JsonTypeName("News")
+    record Gossip(
+            int cell,
+            long epoch,
+            long stamp,
+            long charterVersion,
+            @Nullable ClusterConfig charter,
+            List<Integer> fencedCells,
+            Offer asOwner,
+            Demand asBorrower,
+            double[] prices)
+            implements Message {}
+
+    /**
+     * By the owner's resources, in order.
+     *
+     * @param lent the committed counter
+     * @param usedByOthers what cells other than the receiver use
+     * @param allowance the most that the receiver may keep idle; 0 recalls it all
+     */
+    record Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS) {}
+
+    /**
+     * By the owner's resources, in order.
+     *
+     * @param returned the committed counter
+     * @param need what the borrower has reserved or planned
+     * @param warm whether it has used the resource lately, and would like a float
+     */
+    record Demand(long[] returned, long[] need, boolean[] warm, long longestLeaseS) {}
+}

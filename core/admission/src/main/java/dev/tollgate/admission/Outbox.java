@@ -1,0 +1,29 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.ledger.Batch;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** All that a leader does to the world. No call blocks, and none calls back into the leader. */
+public interface Outbox {
+    /**
+     * Appends to the cell's log, in order. Each batch must come back through {@link Leader#applied}, in order, or else
+     * the leader must be {@linkplain Leader#resign deposed}.
+     */
+    void propose(Batch batch);
+
+    /** To that cell's leader. */
+    void sendToCell(int cell, Message.Gossip news);
+
+    /** To an agent of that site. */
+    void sendToSite(String site, Message.Probe probe);
+
+    /**
+     * The one call that waits: it gives each number below {@code pieces} to one of the hands. They only compute, so they
+     * may work at once, but each on one piece at a time.
+     */
+    default void sideBySide(int pieces, List<IntConsumer> hands) {
+        IntStream.range(0, pieces).forEach(hands.get(0));
+    }
+}

@@ -1,0 +1,219 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The fourth promise. A booking waits for the echo of a probe, sent after its query arrived, from every site and
+ * directed link that it uses. One probe serves all that wait, and a probe's nonce is the stamp of its sending.
+ */
+final class ProofOfLife {
+    /** Short of the promised 2 s by what may pass between the last check and the log. */
+    static final long MAX_AGE = 1900 * Timeline.MILLISECOND;
+
+    /** Each probed site or link delays the next round by this much, which caps echoes at 10,000 a second. */
+    private static final long PACE = 100;
+
+    /** When echoes queue, rounds are this far apart at most. More probes would only make the queues longer. */
+    private static final long SLOWEST_PACE = 25 * Timeline.MILLISECOND;
+
+    private static final long REFRESH = Timeline.SECOND;
+    /** The owner's view of a site's health limits its loans, so it is kept fresher. */
+    private static final long OWN_SITE_REFRESH = 250 * Timeline.MILLISECOND;
+
+    private static final class Watch {
+        final ResourceState stock;
+        final Deque<Booking> waiting = new ArrayDeque<>();
+        long sentNonce = Timeline.LONG_AGO;
+        long provenNonce = Timeline.LONG_AGO;
+        long silentSince = Timeline.NEVER;
+        long fastestEcho = Timeline.NEVER;
+        boolean wanted;
+
+        Watch(ResourceState stock) {
+            this.stock = stock;
+        }
+    }
+
+    private final String node;
+    private final long epoch;
+    private final ResourceStates stocks;
+    private final Timeline time;
+    private final Patience patience;
+    private final Outbox outbox;
+    private final Booking.Listener listener;
+    private final List<Watch> watches = new ArrayList<>();
+    private final List<Watch> wanted = new ArrayList<>();
+    private long nextRoundAt = Timeline.LONG_AGO;
+    /** By how much recent echoes were slower than the fastest from the same place. */
+    private long queueing;
+
+    ProofOfLife(LeaderContext term, Booking.Listener listener) {
+        node = term.node();
+        epoch = term.epoch();
+        stocks = term.stocks();
+        time = term.time();
+        patience = term.patience();
+        outbox = term.outbox();
+        this.listener = listener;
+    }
+
+    void require(Booking booking) {
+        for (Placement.Part part : booking.admission.placement().parts()) {
+            requireRoute(booking, part.route());
+            requireRoute(booking, part.resultRoute());
+        }
+    }
+
+    /** Returns whether something that was unreachable has come back. */
+    boolean hear(Message.Echo echo) {
+        Estate estate = stocks.estate();
+        int from = estate.siteIndex(echo.from());
+        int to = estate.siteIndex(echo.to());
+        if (echo.epoch() != epoch || from == Estate.NONE || to == Estate.NONE || estate.link(from, to) == Estate.NONE) {
+            return false;
+        }
+        Watch watch = watch(estate.link(from, to));
+        patience.heard(time.now() - echo.nonce());
+        if (echo.nonce() <= watch.provenNonce
+                || echo.nonce() > watch.sentNonce
+                || time.now() - echo.nonce() > MAX_AGE) {
+            return false;
+        }
+        timeEcho(watch, time.now() - echo.nonce());
+        watch.provenNonce = echo.nonce();
+        watch.silentSince = echo.nonce() == watch.sentNonce ? Timeline.NEVER : time.now();
+        if (from == to && watch.stock.healthy != echo.healthyMillicores()) {
+            watch.stock.healthy = echo.healthyMillicores();
+            stocks.touch(watch.stock);
+        }
+        while (!watch.waiting.isEmpty() && watch.waiting.element().provenSince <= echo.nonce()) {
+            watch.waiting.remove().gotOne(listener);
+        }
+        boolean recovered = !watch.stock.reachable;
+        watch.stock.reachable = true;
+        return recovered;
+    }
+
+    /** Gives up on what stays silent, repeats probes that may be lost, and keeps an eye on what no query uses. */
+    void sweep() {
+        for (int resource = 0; resource < stocks.count(); resource++) {
+            Watch watch = watch(resource);
+            if (watch.silentSince < time.now() - patience.limit()) {
+                giveUpOn(watch);
+            }
+            if (inService(watch.stock.resource) && time.now() - watch.sentNonce >= probePeriod(watch)) {
+                want(watch);
+            }
+        }
+    }
+
+    long nextRound() {
+        return wanted.isEmpty() ? Timeline.NEVER : nextRoundAt;
+    }
+
+    void sendIfDue() {
+        if (nextRound() > time.now()) {
+            return;
+        }
+        Estate estate = stocks.estate();
+        long nonce = time.stamp();
+        Map<Integer, List<String>> neighboursBySite = new LinkedHashMap<>();
+        for (Watch watch : wanted) {
+            Resource resource = watch.stock.resource;
+            List<String> neighbours = neighboursBySite.computeIfAbsent(resource.from(), site -> new ArrayList<>());
+            if (resource.kind() == Resource.Kind.LINK) {
+                neighbours.add(estate.site(resource.to()).name());
+            }
+            watch.wanted = false;
+            sent(watch, nonce);
+        }
+        neighboursBySite.forEach((site, neighbours) -> {
+            sent(watch(estate.compute(site)), nonce);
+            outbox.sendToSite(estate.site(site).name(), new Message.Probe(node, epoch, nonce, neighbours));
+        });
+        long pause = Math.max(PACE * wanted.size(), Math.min(SLOWEST_PACE, queueing));
+        nextRoundAt = time.now() + Math.max(Timeline.MILLISECOND, pause);
+        wanted.clear();
+    }
+
+    private void timeEcho(Watch watch, long roundTrip) {
+        watch.fastestEcho = Math.min(watch.fastestEcho, roundTrip);
+        queueing += (Math.min(2 * SLOWEST_PACE, roundTrip - watch.fastestEcho) - queueing) / 32;
+    }
+
+    private void requireRoute(Booking booking, List<String> route) {
+        Estate estate = stocks.estate();
+        int previous = Estate.NONE;
+        for (String name : route) {
+            int site = estate.siteIndex(name);
+            require(booking, watch(estate.compute(site)));
+            if (previous != Estate.NONE) {
+                require(booking, watch(estate.link(previous, site)));
+            }
+            previous = site;
+        }
+    }
+
+    private void require(Booking booking, Watch watch) {
+        if (watch.provenNonce < booking.provenSince && watch.waiting.peekLast() != booking) {
+            watch.waiting.add(booking);
+            booking.missing++;
+            if (watch.sentNonce < booking.provenSince) {
+                want(watch);
+            }
+        }
+    }
+
+    private void giveUpOn(Watch watch) {
+        if (watch.stock.reachable) {
+            watch.stock.reachable = false;
+            patience.siteOrLinkFellSilent();
+        }
+        while (!watch.waiting.isEmpty()) {
+            listener.failed(watch.waiting.remove(), watch.stock);
+        }
+    }
+
+    private long probePeriod(Watch watch) {
+        if (watch.silentSince != Timeline.NEVER) {
+            return patience.limit() / 3;
+        }
+        return watch.stock.owned && watch.stock.resource.kind() == Resource.Kind.COMPUTE ? OWN_SITE_REFRESH : REFRESH;
+    }
+
+    private boolean inService(Resource resource) {
+        return switch (resource.kind()) {
+            case COMPUTE -> stocks.estate().site(resource.from()).state() != Site.State.RETIRED;
+            case LINK -> resource.capacity() > 0;
+            case QUOTA -> false;
+        };
+    }
+
+    private void want(Watch watch) {
+        if (!watch.wanted) {
+            watch.wanted = true;
+            wanted.add(watch);
+        }
+    }
+
+    private void sent(Watch watch, long nonce) {
+        watch.sentNonce = nonce;
+        watch.silentSince = Math.min(watch.silentSince, time.now());
+    }
+
+    private Watch watch(int resource) {
+        while (watches.size() <= resource) {
+            watches.add(new Watch(stocks.get(watches.size())));
+        }
+        return watches.get(resource);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rejections that the leader makes itself, for what the planner does not see. */
+final class Refusals {
+    private Refusals() {}
+
+    /** The tenant's quota that the claims would exceed, if any. */
+    static Decision.@Nullable Rejection overQuota(Query query, Claims claims, ResourceStates stocks) {
+        for (int claim = 0; claim < claims.size(); claim++) {
+            ResourceState stock = stocks.get(claims.resources()[claim]);
+            long needed = claims.amounts()[claim];
+            if (stock.resource.kind() == Resource.Kind.QUOTA && needed > stock.free()) {
+                return needed <= stock.capacity() ? lost(query, stock, needed) : exceedsQuota(query, stock, needed);
+            }
+        }
+        return null;
+    }
+
+    /** No price or wait helps a query whose cores alone exceed its tenant's quota, wherever it would run. */
+    static Decision.Rejection blameCoreQuota(Query query, Decision.Rejection refusal, ResourceStates stocks) {
+        TenantLimit limit = stocks.estate().limitOf(query.tenant());
+        if (!refusal.retryable() || limit == null || limit.maxCores() == null) {
+            return refusal;
+        }
+        ResourceState quota = stocks.named(Resource.coreQuotaName(limit.name()));
+        long needed = (long) (query.cores() * 1000);
+        return needed > quota.capacity() ? exceedsQuota(query, quota, needed) : refusal;
+    }
+
+    /** The booking fell through, because of this stock. */
+    static Decision.Rejection lost(Booking booking, ResourceState stock) {
+        long needed = 0;
+        for (int claim = 0; claim < booking.claims.size(); claim++) {
+            needed += booking.claims.resources()[claim] == stock.index
+                    ? booking.claims.amounts()[claim]
+                    : 0;
+        }
+        return lost(booking.attempt.query, stock, needed);
+    }
+
+    static Decision.Rejection timedOut(Booking booking) {
+        String message =
+                "A site, link or cell that the placement needs did not answer in time. Try later, or set max_wait_s.";
+        return new Decision.Rejection(booking.admission.id(), Reasons.UNREACHABLE, true, null, List.of(), message);
+    }
+
+    /** The ledger refused the admission, because a change of topology got into the log first. */
+    static Decision.Rejection overtaken(Booking booking) {
+        String message = "The estate changed while the query was placed. Try again, or set max_wait_s.";
+        return new Decision.Rejection(booking.admission.id(), Reasons.NO_CAPACITY, true, null, List.of(), message);
+    }
+
+    /** To the planner, room that cannot be borrowed from a silent cell looks full. This names the real cause. */
+    static Decision.Rejection blameSilentOwner(Query query, Decision.Rejection refusal, ResourceStates stocks) {
+        if (refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.CONGESTED)) {
+            for (Decision.Blocker blocker : refusal.blockedBy()) {
+                ResourceState stock = stocks.named(blocker.resource());
+                if (stock.ownerSilent && blocker.needed() > blocker.free()) {
+                    return lost(query, stock, blocker.needed());
+                }
+            }
+        }
+        return refusal;
+    }
+
+    private static Decision.Rejection lost(Query query, ResourceState stock, long needed) {
+        String name = stock.resource.name();
+        String cure = " Try later, or set max_wait_s.";
+        if (!stock.reachable) {
+            return blocked(query, Reasons.UNREACHABLE, true, stock, needed, name + " does not answer." + cure);
+        }
+        if (stock.ownerSilent) {
+            return blocked(
+                    query,
+                    Reasons.UNREACHABLE,
+                    true,
+                    stock,
+                    needed,
+                    "The cell that owns " + name + " does not answer." + cure);
+        }
+        return stock.resource.kind() == Resource.Kind.QUOTA
+                ? blocked(
+                        query,
+                        Reasons.OVER_QUOTA,
+                        true,
+                        stock,
+                        needed,
+                        "The tenant's other queries hold its quota " + name + "." + cure)
+                : blocked(
+                        query,
+                        Reasons.NO_CAPACITY,
+                        true,
+                        stock,
+                        needed,
+                        "Other queries took the room on " + name + " first." + cure);
+    }
+
+    private static Decision.Rejection exceedsQuota(Query query, ResourceState quota, long needed) {
+        String message = "The query alone exceeds the quota " + quota.resource.name()
+                + ". Make it smaller, or ask for a higher quota.";
+        return blocked(query, Reasons.OVER_QUOTA, false, quota, needed, message);
+    }
+
+    private static Decision.Rejection blocked(
+            Query query, String reason, boolean retryable, ResourceState stock, long needed, String message) {
+        Decision.Blocker blocker = new Decision.Blocker(stock.resource.name(), needed, stock.free());
+        return new Decision.Rejection(query.id(), reason, retryable, null, List.of(blocker), message);
+    }
+}

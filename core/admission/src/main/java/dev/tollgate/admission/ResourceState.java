@@ -1,0 +1,92 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.model.Resource;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. */
+final class ResourceState {
+    /** A booking's share of this resource that the cell does not hold yet. */
+    record Shortfall(Booking booking, int claim, long amount) {}
+
+    final int index;
+    final boolean owned;
+    /** Oldest first. */
+    final List<Shortfall> shortfalls = new ArrayList<>();
+    /** If it is owned: the borrowers whose need is not met, longest waiting first. */
+    final List<Peer> unmetBorrowers = new ArrayList<>();
+
+    Resource resource;
+    /** Its place among its owner's resources, which is its place in news. */
+    int line;
+    /** By committed admissions. */
+    long reserved;
+    /** By bookings, out of what the cell holds. */
+    long earmarked;
+    /** By bookings, and not held yet: the sum of the shortfalls. */
+    long lacking;
+    /** For a query that has waited long. */
+    long held;
+    /** What is out with all borrowers if it is owned, and otherwise what is borrowed. */
+    long onLoan;
+
+    long usedByOthers;
+    long healthy = Agent.FULLY_HEALTHY;
+    boolean reachable = true;
+    /** No more can be borrowed while this is so. */
+    boolean ownerSilent;
+    /** Counted by {@link Patience}. */
+    long silentReviews;
+
+    long lastBookedAt = Timeline.LONG_AGO;
+    /** The need that the owner was last asked to meet. */
+    long needAsked;
+
+    boolean changed;
+
+    ResourceState(int index, Resource resource, boolean owned) {
+        this.index = index;
+        this.resource = resource;
+        this.owned = owned;
+    }
+
+    long capacity() {
+        return Math.min(resource.capacity(), healthy);
+    }
+
+    /** What this cell has reserved or planned. */
+    long need() {
+        return reserved + earmarked + lacking + held;
+    }
+
+    long used() {
+        return need() + usedByOthers;
+    }
+
+    /** What the cell may reserve without asking anyone. */
+    long holding() {
+        return owned ? capacity() - onLoan : onLoan;
+    }
+
+    /** What the cell holds and has not earmarked. It is negative after a loss of capacity. */
+    long spare() {
+        return holding() - reserved - earmarked;
+    }
+
+    /** The most that the cell could come to hold, if every idle loan came back. */
+    long attainable() {
+        long unused = capacity() - usedByOthers;
+        return ownerSilent ? Math.min(unused, onLoan) : unused;
+    }
+
+    long free() {
+        return Math.max(0, attainable() - need());
+    }
+
+    /** Whether capacity or health has fallen below what is already earmarked. */
+    boolean overdrawn() {
+        return spare() < 0
+                || reserved + earmarked > capacity()
+                || (healthy < resource.capacity() && used() - lacking > healthy);
+    }
+}

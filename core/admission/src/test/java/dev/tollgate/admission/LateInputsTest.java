@@ -1,0 +1,197 @@
+package dev.tollgate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.MemoryHistory;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.CellLayout;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Orders of events that once broke a promise. The leader is that of cell 1 of 4, and cell n owns only site sn. */
+class LateInputsTest implements Outbox {
+    private static final Topology TOPOLOGY = topology(1);
+    private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 4, 3));
+    private static final Query AT_HOME = Query.of("q", 10, List.of(Input.of(List.of("s1"), 1, 1)));
+
+    private final MemoryHistory history = new MemoryHistory();
+    private final Ledger ledger = new Ledger(Snapshot.founding(FIRST, 1), history);
+    private Leader leader =
+            new Leader(ledger.apply(Batch.opening(1, 0)), "leader", history, FirstCopyPricing.POLICY, this, 0);
+    private final Deque<Batch> log = new ArrayDeque<>();
+    private final List<Entry> proposed = new ArrayList<>();
+    private final List<Message.Probe> probes = new ArrayList<>();
+    private long now;
+
+    @Override
+    public void propose(Batch batch) {
+        log.add(batch);
+        proposed.addAll(batch.entries());
+    }
+
+    @Override
+    public void sendToCell(int cell, Message.Gossip news) {}
+
+    @Override
+    public void sendToSite(String site, Message.Probe probe) {
+        probes.add(probe);
+    }
+
+    @Test
+    void aRetryIsNotToldOfALeaseAsItWasBeforeTheRetryCame() {
+        send(new Request.Submit(AT_HOME, 10_000));
+        pass(1000);
+        echo("s1", 10_000);
+        pass(1000);
+        Applied heldUp = ledger.apply(log.remove());
+        // A successor may end the lease before the acknowledgement arrives.
+        pass(60_000_000);
+
+        List<Answer> retry = send(new Request.Submit(AT_HOME, 10_000));
+        leader.applied(heldUp, now);
+        leader.resign();
+        assertThat(retry).containsExactly(Leader.RESIGNED);
+    }
+
+    @Test
+    void aPauseDoesNotCarryAProofPastItsAge() {
+        send(new Request.Submit(AT_HOME, 10_000));
+        send(new Request.Sync());
+        pass(1000);
+        echo("s1", 10_000);
+        pass(100);
+        proposed.clear();
+        pass(5_000_000);
+        assertThat(proposed).noneMatch(Entry.Admit.class::isInstance);
+    }
+
+    @Test
+    void aLoanIsNotUsedOnASiteThatHasLostItsCores() {
+        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 4))), 10_000));
+        pass(1000);
+        hear(0, 5000, 0, null, List.of());
+        settle();
+        hear(0, 5000, 0, FIRST.amend(topology(0)), List.of());
+        settle();
+        echo("s0", 0);
+        settle();
+        assertThat(proposed).noneMatch(Entry.Admit.class::isInstance);
+    }
+
+    @Test
+    void aNewLeaderKeepsTheFloatsOfTheLast() {
+        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+        pass(1000);
+        hear(0, 5000, 0, null, List.of());
+        settle();
+
+        leader = new Leader(ledger.apply(Batch.opening(2, 0)), "heir", history, FirstCopyPricing.POLICY, this, now);
+        hear(0, 5000, 0, null, List.of());
+        settle();
+
+        assertThat(ledger.books().loans().outstanding(0, 1)).isEqualTo(5000);
+    }
+
+    @Test
+    void aQueryThatComesLateInAnotherCellsElectionWaitsForItsEnd() {
+        passWithLiveSites(2000);
+        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+
+        passWithLiveSites(800);
+        assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
+        passWithLiveSites(400);
+        assertThat(proposed).anyMatch(Entry.Reject.class::isInstance);
+    }
+
+    @Test
+    void aDeposedOwnerIgnoresTheReturnOfWhatItsSuccessorLent() {
+        hear(2, 0, 700, null, List.of());
+        pass(1000);
+        assertThat(proposed).isEmpty();
+    }
+
+    @Test
+    void noTopologyIsTakenFromACellWhoseFenceIsUnderWay() {
+        pass(1_000_000);
+        send(new Request.Fence("r0"));
+        hear(0, 0, 0, FIRST.amend(topology(2)), List.of());
+        settle();
+        assertThat(ledger.books().fenced(0)).isTrue();
+        assertThat(ledger.books().estate().charter()).isEqualTo(FIRST);
+    }
+
+    @Test
+    void theHeirAmendsOnlyOnceEveryFenceIsKnown() {
+        hear(3, 0, 0, null, List.of(0, 2));
+        settle();
+        hear(3, 0, 0, null, List.of(0));
+        List<Answer> early = send(new Request.Amend(topology(2), 1));
+        settle();
+        hear(3, 0, 0, null, List.of(0, 2));
+        List<Answer> later = send(new Request.Amend(topology(2), 1));
+        settle();
+        assertThat(early).singleElement().isInstanceOf(Answer.Unavailable.class);
+        assertThat(later).singleElement().isInstanceOf(Answer.Synced.class);
+    }
+
+    private static Topology topology(int servers) {
+        return new Topology(
+                Stream.of(0, 1, 2, 3)
+                        .map(site -> new Site("s" + site, "r" + site, servers, 10))
+                        .toList(),
+                List.of());
+    }
+
+    private void pass(long micros) {
+        now += micros;
+        leader.advance(now, 0);
+    }
+
+    private void passWithLiveSites(int millis) {
+        for (int passed = 0; passed < millis; passed += 50) {
+            pass(50_000);
+            TOPOLOGY.sites().forEach(site -> echo(site.name(), 10_000));
+            probes.clear();
+        }
+    }
+
+    private void settle() {
+        for (int round = 0; round < 3; round++) {
+            pass(1000);
+            while (!log.isEmpty()) {
+                leader.applied(ledger.apply(log.remove()), now);
+            }
+        }
+    }
+
+    private List<Answer> send(Request request) {
+        List<Answer> answers = new ArrayList<>();
+        leader.request(request, answers::add, now);
+        return answers;
+    }
+
+    private void echo(String site, long healthyMillicores) {
+        probes.forEach(probe -> leader.receive(new Message.Echo(1, probe.nonce(), site, site, healthyMillicores), now));
+    }
+
+    /** The sender lets this cell keep all that it has lent, once the cell uses it. */
+    private void hear(int cell, long lent, long returned, ClusterConfig charter, List<Integer> fenced) {
+        Message.Offer offer = new Message.Offer(new long[] {lent}, new long[1], new long[] {lent}, 60);
+        Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], 0);
+        long version = charter == null ? 1 : charter.version();
+        leader.receive(new Message.Gossip(cell, 1, ++now, version, charter, fenced, offer, demand, new double[0]), now);
+    }
+}

@@ -1,0 +1,194 @@
+package dev.tollgate.ledger;
+
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Resource;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The integer checks behind the first promise. An owner keeps its reservations plus its loans within the capacity, and
+ * a borrower keeps its reservations within its loan.
+ */
+final class Accounts {
+    static final Outcome DONE = new Outcome.Done();
+
+    private final int cell;
+    private final EventWriter events;
+    private final Loans loans;
+    private final long[] fencedAtMs;
+    private Estate estate;
+    private long[] reserved;
+    private long[] capacityInForce;
+
+    Accounts(Snapshot snapshot, EventWriter events) {
+        this.events = events;
+        cell = snapshot.cell();
+        estate = new Estate(snapshot.charter());
+        loans = new Loans(snapshot.loans());
+        fencedAtMs = snapshot.fencedAtMs().clone();
+        capacityInForce = snapshot.capacityInForce().clone();
+        reserved = new long[estate.resourceCount()];
+        snapshot.leases().forEach(lease -> reserve(lease.claims()));
+    }
+
+    /** The extra hundredth and second allow for the two cells' clock rates and ticks. */
+    static boolean reclaimable(long fencedAtMs, long clockMs, long longestLeaseS) {
+        return fencedAtMs != LedgerView.NOT_FENCED && clockMs >= fencedAtMs + longestLeaseS * 1010 + 1000;
+    }
+
+    Estate estate() {
+        return estate;
+    }
+
+    boolean shutOut() {
+        return fencedAtMs[cell] != LedgerView.NOT_FENCED;
+    }
+
+    long[] capacityInForce() {
+        return capacityInForce.clone();
+    }
+
+    LedgerView books(long clockMs, int liveLeases) {
+        return new LedgerView(
+                estate, cell, reserved.clone(), loans.copy(), fencedAtMs.clone(), clockMs, events.tally(), liveLeases);
+    }
+
+    /** Why the claims cannot be reserved, or null if they can. */
+    @Nullable
+    String obstacle(Claims claims, double leaseS) {
+        if (shutOut()) {
+            return "this cell is fenced";
+        }
+        for (int i = 0; i < claims.size(); i++) {
+            int index = claims.resources()[i];
+            Resource resource = estate.resource(index);
+            if (claims.amounts()[i] > spare(index)) {
+                return resource.name() + " has no room";
+            }
+            if (resource.owner() != cell && leaseS > loans.longestLeaseS(resource.owner(), cell)) {
+                return "the owner of " + resource.name() + " has not allowed so long a lease";
+            }
+        }
+        return null;
+    }
+
+    void reserve(Claims claims) {
+        for (int i = 0; i < claims.size(); i++) {
+            reserved[claims.resources()[i]] += claims.amounts()[i];
+        }
+    }
+
+    void release(Claims claims) {
+        for (int i = 0; i < claims.size(); i++) {
+            reserved[claims.resources()[i]] -= claims.amounts()[i];
+            enforceCapacityIfDrained(claims.resources()[i]);
+        }
+    }
+
+    Outcome raiseLent(int resource, int borrower, long total) {
+        if (!isParty(resource, borrower)) {
+            return new Outcome.Refused("this cell is no party to the loan");
+        }
+        long more = total - loans.lent(resource, borrower);
+        if (more <= 0) {
+            return DONE;
+        }
+        if (borrower != cell && (more > spare(resource) || fencedAtMs[borrower] != LedgerView.NOT_FENCED)) {
+            return new Outcome.Refused("there is no room for the loan");
+        }
+        loans.setLent(resource, borrower, total);
+        writeLoan(resource, borrower);
+        return DONE;
+    }
+
+    Outcome raiseReturned(int resource, int borrower, long total, long clockMs) {
+        if (!isParty(resource, borrower)) {
+            return new Outcome.Refused("this cell is no party to the loan");
+        }
+        long more = total - loans.returned(resource, borrower);
+        if (more <= 0) {
+            return DONE;
+        }
+        if (more > (borrower == cell ? spare(resource) : loans.outstanding(resource, borrower))) {
+            return new Outcome.Refused("that much of the loan is not idle");
+        }
+        if (borrower != cell
+                && fencedAtMs[borrower] != LedgerView.NOT_FENCED
+                && !reclaimable(fencedAtMs[borrower], clockMs, loans.longestLeaseS(cell, borrower))) {
+            return new Outcome.Refused("the fenced cell's leases may still run");
+        }
+        loans.setReturned(resource, borrower, total);
+        writeLoan(resource, borrower);
+        enforceCapacityIfDrained(resource);
+        return DONE;
+    }
+
+    Outcome raiseLongestLease(int owner, int borrower, long seconds) {
+        loans.setLongestLeaseS(owner, borrower, Math.max(seconds, loans.longestLeaseS(owner, borrower)));
+        return DONE;
+    }
+
+    Outcome amend(ClusterConfig charter) {
+        if (charter.version() <= estate.charter().version()) {
+            return new Outcome.Refused("a later topology is already in force");
+        }
+        estate = new Estate(charter);
+        reserved = Arrays.copyOf(reserved, estate.resourceCount());
+        capacityInForce = Arrays.copyOf(capacityInForce, estate.resourceCount());
+        loans.grow(estate);
+        writeCharter();
+        Arrays.stream(estate.ownedBy(cell)).forEach(this::enforceCapacityIfDrained);
+        return DONE;
+    }
+
+    Outcome fence(int other, long clockMs) {
+        if (fencedAtMs[other] == LedgerView.NOT_FENCED) {
+            fencedAtMs[other] = clockMs;
+            events.write((seq, time) -> new Event.Fence(seq, time, cellName(other)));
+        }
+        return DONE;
+    }
+
+    void writeCharter() {
+        events.write((seq, time) -> new Event.Amend(seq, time, estate.charter()));
+    }
+
+    /** Negative while a resource drains to a lowered capacity. */
+    private long spare(int index) {
+        Resource resource = estate.resource(index);
+        long holding = resource.owner() == cell
+                ? resource.capacity() - loans.outstanding(index)
+                : loans.outstanding(index, cell);
+        return holding - reserved[index];
+    }
+
+    private void enforceCapacityIfDrained(int index) {
+        Resource resource = estate.resource(index);
+        if (capacityInForce[index] != resource.capacity() && resource.owner() == cell && spare(index) >= 0) {
+            capacityInForce[index] = resource.capacity();
+            events.write((seq, time) -> new Event.Capacity(seq, time, resource.name(), resource.capacity()));
+        }
+    }
+
+    private boolean isParty(int resource, int borrower) {
+        return resource < estate.resourceCount() && (estate.resource(resource).owner() == cell) != (borrower == cell);
+    }
+
+    private void writeLoan(int index, int borrower) {
+        Resource resource = estate.resource(index);
+        events.write((seq, time) -> new Event.Loan(
+                seq,
+                time,
+                resource.name(),
+                cellName(resource.owner()),
+                cellName(borrower),
+                loans.lent(index, borrower),
+                loans.returned(index, borrower)));
+    }
+
+    private String cellName(int index) {
+        return estate.cells().get(index).name();
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tollgate.ledger;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import org.jspecify.annotations.Nullable;
+
+/** One record of a cell's log. Resources and cells are indexes into the estate. The type names are a stored format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Entry.Admit.class, name = "admit"),
+    @JsonSubTypes.Type(value = Entry.Reject.class, name = "reject"),
+    @JsonSubTypes.Type(value = Entry.Read.class, name = "read"),
+    @JsonSubTypes.Type(value = Entry.Renew.class, name = "renew"),
+    @JsonSubTypes.Type(value = Entry.Complete.class, name = "complete"),
+    @JsonSubTypes.Type(value = Entry.Cancel.class, name = "cancel"),
+    @JsonSubTypes.Type(value = Entry.Tick.class, name = "tick"),
+    @JsonSubTypes.Type(value = Entry.Barrier.class, name = "barrier"),
+    @JsonSubTypes.Type(value = Entry.Lent.class, name = "lent"),
+    @JsonSubTypes.Type(value = Entry.Returned.class, name = "returned"),
+    @JsonSubTypes.Type(value = Entry.LongestLease.class, name = "longest_lease"),
+    @JsonSubTypes.Type(value = Entry.Amend.class, name = "amend"),
+    @JsonSubTypes.Type(value = Entry.Fence.class, name = "fence"),
+    @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
+})
+public sealed interface Entry {
+    record Admit(Query query, Decision.Admission decision) implements Entry {}
+
+    record Reject(Query query, Decision.Rejection decision) implements Entry {}
+
+    /** Reads go through the log, so that a deposed leader cannot answer them. */
+    record Read(String id) implements Entry {}
+
+    record Renew(String id) implements Entry {}
+
+    record Complete(String id, @Nullable Actual actual) implements Entry {}
+
+    record Cancel(String id) implements Entry {}
+
+    /** Moves lease time on, by at most {@link Ledger#MAX_TICK_MS}. */
+    record Tick(long elapsedMs) implements Entry {}
+
+    /** Changes nothing. Its commit shows that the proposer still leads. */
+    record Barrier() implements Entry {}
+
+    /** Raises a loan's {@code lent} counter: the owner decides it, and the borrower logs what it heard. */
+    record Lent(int resource, int borrower, long total) implements Entry {}
+
+    /** Raises a loan's {@code returned} counter: the borrower decides it, and the owner logs what it heard. */
+    record Returned(int resource, int borrower, long total) implements Entry {}
+
+    /** Raises the longest lease that may rest on the owner's loans, which is how long a fence must wait. */
+    record LongestLease(int owner, int borrower, long seconds) implements Entry {}
+
+    record Amend(ClusterConfig charter) implements Entry {}
+
+    record Fence(int cell) implements Entry {}
+
+    /** What the prices have learned, for the next leader. The ledger only keeps the latest. */
+    record Note(double[] figures) implements Entry {}
+}

@@ -1,0 +1,227 @@
+package dev.tollgate.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Reasons;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cell's replicated state machine. Only applying a batch changes it, and applying checks every invariant again: an
+ * entry that fails changes nothing, and an ID's first decision wins.
+ */
+public final class Ledger {
+    /** The most that one tick adds to lease time, so that an outage or a clock jump expires nobody. */
+    public static final long MAX_TICK_MS = 250;
+
+    private static final int MAX_EXPIRIES_PER_TICK = 5000;
+    private static final Outcome UNKNOWN = new Outcome.Unknown();
+
+    private final History history;
+    private final EventWriter events;
+    private final Accounts accounts;
+    private final Leases leases;
+    private long epoch;
+    private long batchSeq;
+    private List<Decided> released = new ArrayList<>();
+    private long timeMs;
+    private double[] note = {};
+    private long notedAtMs;
+
+    /** The history must hold exactly the events that the snapshot has seen. */
+    public Ledger(Snapshot snapshot, History history) {
+        this.history = history;
+        events = new EventWriter(history, snapshot.tally());
+        accounts = new Accounts(snapshot, events);
+        leases = new Leases(snapshot);
+        epoch = snapshot.epoch();
+        batchSeq = snapshot.batchSeq();
+    }
+
+    /** Null if the batch is out of turn. It then changes nothing, and nor will any later one of its epoch. */
+    public @Nullable Applied apply(Batch batch) {
+        boolean inTurn =
+                batch.seq() == 0 ? batch.epoch() > epoch : batch.epoch() == epoch && batch.seq() == batchSeq + 1;
+        if (!inTurn) {
+            return null;
+        }
+        epoch = batch.epoch();
+        batchSeq = batch.seq();
+        timeMs = batch.timeMs();
+        events.setTime(timeMs);
+        if (events.tally().events() == 0) {
+            accounts.writeCharter();
+        }
+        released = new ArrayList<>();
+        List<Outcome> outcomes = new ArrayList<>(batch.entries().size());
+        for (Entry entry : batch.entries()) {
+            outcomes.add(apply(entry));
+        }
+        return new Applied(epoch, batchSeq, outcomes, released, books(), new PriceNotes(note, timeMs - notedAtMs));
+    }
+
+    public LedgerView books() {
+        return accounts.books(leases.clockMs(), leases.size());
+    }
+
+    /** Later batches do not change it. */
+    public Snapshot snapshot() {
+        LedgerView books = books();
+        return new Snapshot(
+                books.estate().charter(),
+                books.cell(),
+                epoch,
+                batchSeq,
+                books.tally(),
+                books.clockMs(),
+                books.loans().counters(),
+                accounts.capacityInForce(),
+                books.fencedAtMs(),
+                leases.stored());
+    }
+
+    private Outcome apply(Entry entry) {
+        if (entry instanceof Entry.Admit admit) {
+            return admit(admit.query(), admit.decision());
+        } else if (entry instanceof Entry.Reject reject) {
+            return reject(reject.query(), reject.decision());
+        } else if (entry instanceof Entry.Read read) {
+            return read(read.id());
+        } else if (entry instanceof Entry.Renew renew) {
+            return renew(renew.id());
+        } else if (entry instanceof Entry.Complete complete) {
+            return end(complete.id(), Lease.State.COMPLETED, complete.actual());
+        } else if (entry instanceof Entry.Cancel cancel) {
+            return cancel(cancel.id());
+        } else if (entry instanceof Entry.Tick tick) {
+            return tick(tick.elapsedMs());
+        } else if (entry instanceof Entry.Lent lent) {
+            return accounts.raiseLent(lent.resource(), lent.borrower(), lent.total());
+        } else if (entry instanceof Entry.Returned returned) {
+            return accounts.raiseReturned(returned.resource(), returned.borrower(), returned.total(), leases.clockMs());
+        } else if (entry instanceof Entry.LongestLease longest) {
+            return accounts.raiseLongestLease(longest.owner(), longest.borrower(), longest.seconds());
+        } else if (entry instanceof Entry.Amend amend) {
+            return accounts.amend(amend.charter());
+        } else if (entry instanceof Entry.Fence fence) {
+            return accounts.fence(fence.cell(), leases.clockMs());
+        } else if (entry instanceof Entry.Note noted) {
+            note = noted.figures();
+            notedAtMs = timeMs;
+        }
+        return Accounts.DONE;
+    }
+
+    private Outcome admit(Query query, Decision.Admission admission) {
+        if (read(query.id()) instanceof Outcome.Found earlier) {
+            return earlier;
+        }
+        Claims claims = Claims.of(
+                accounts.estate(), query.tenant(), admission.placement().reserved());
+        if (claims == null) {
+            return new Outcome.Refused("the placement does not match the estate");
+        }
+        String obstacle = accounts.obstacle(claims, query.leaseS());
+        if (obstacle != null) {
+            return new Outcome.Refused(obstacle);
+        }
+        accounts.reserve(claims);
+        Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
+        held.decided = new Decided(query, admission, null);
+        events.write((seq, time) -> new Event.Admit(seq, time, query.id(), query, admission));
+        return found(held, true);
+    }
+
+    private Outcome reject(@Nullable Query query, Decision.Rejection rejection) {
+        if (read(rejection.id()) instanceof Outcome.Found earlier) {
+            return earlier;
+        }
+        events.write((seq, time) -> new Event.Reject(seq, time, rejection.id(), query, rejection));
+        return new Outcome.Found(query, new QueryRecord(rejection, null), true);
+    }
+
+    private Outcome read(String id) {
+        Leases.Held held = live(id);
+        if (held != null) {
+            return found(held, false);
+        }
+        Decided decided = history.find(id);
+        return decided == null ? UNKNOWN : found(decided);
+    }
+
+    private Outcome renew(String id) {
+        Leases.Held held = live(id);
+        if (held != null && !accounts.shutOut()) {
+            leases.renew(held);
+        }
+        return read(id);
+    }
+
+    private Outcome end(String id, Lease.State cause, @Nullable Actual actual) {
+        Leases.Held held = live(id);
+        return held == null ? read(id) : found(release(held, cause, actual));
+    }
+
+    private Outcome cancel(String id) {
+        if (end(id, Lease.State.CANCELLED, null) instanceof Outcome.Found decided) {
+            return decided;
+        }
+        String message = "The ID was cancelled before it was decided. Submit the query under a new ID.";
+        return reject(null, new Decision.Rejection(id, Reasons.CANCELLED, false, null, List.of(), message));
+    }
+
+    private Outcome tick(long elapsedMs) {
+        leases.tick(elapsedMs);
+        for (int expired = 0; expired < MAX_EXPIRIES_PER_TICK; expired++) {
+            Leases.Held overdue = leases.firstOverdue();
+            if (overdue == null) {
+                break;
+            }
+            release(overdue, Lease.State.EXPIRED, null);
+        }
+        return Accounts.DONE;
+    }
+
+    /** A lease that is overdue, but that the bounded sweep has not reached, expires on sight. */
+    private Leases.@Nullable Held live(String id) {
+        Leases.Held held = leases.find(id);
+        if (held != null && leases.overdue(held)) {
+            release(held, Lease.State.EXPIRED, null);
+            return null;
+        }
+        return held;
+    }
+
+    private Decided release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
+        Decided admitted = decided(held);
+        leases.remove(held);
+        events.write((seq, time) -> new Event.Release(seq, time, held.id, cause, actual));
+        accounts.release(held.claims);
+        Decided ended = new Decided(admitted.query(), admitted.decision(), cause);
+        released.add(ended);
+        return ended;
+    }
+
+    private Outcome found(Leases.Held held, boolean first) {
+        Decided decided = decided(held);
+        return new Outcome.Found(decided.query(), new QueryRecord(decided.decision(), leases.view(held)), first);
+    }
+
+    private static Outcome found(Decided settled) {
+        return new Outcome.Found(settled.query(), settled.record(), false);
+    }
+
+    private Decided decided(Leases.Held held) {
+        if (held.decided == null) {
+            held.decided = requireNonNull(history.find(held.id), "the history lacks a live admission");
+        }
+        return held.decided;
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tollgate.ledger;
+
+import dev.tollgate.model.Estate;
+
+/**
+ * A cell's committed totals at one moment. Nothing changes them afterwards.
+ *
+ * @param reserved what this cell's admissions hold, by resource
+ * @param fencedAtMs by cell, the lease time at which it was fenced, or {@link #NOT_FENCED}
+ * @param clockMs lease time
+ */
+public record LedgerView(
+        Estate estate,
+        int cell,
+        long[] reserved,
+        Loans loans,
+        long[] fencedAtMs,
+        long clockMs,
+        Tally tally,
+        int liveLeases) {
+    public static final long NOT_FENCED = -1;
+
+    /** That of the latest event. */
+    public long lastSeq() {
+        return tally.events();
+    }
+
+    public boolean fenced(int other) {
+        return fencedAtMs[other] != NOT_FENCED;
+    }
+
+    /** Whether a fenced cell's leases have all run out, so that what it borrowed is in nobody's use. */
+    public boolean reclaimable(int borrower) {
+        return Accounts.reclaimable(fencedAtMs[borrower], clockMs, loans.longestLeaseS(cell, borrower));
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tollgate.ledger;
+
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * All of a ledger but its history. It is a stored format.
+ *
+ * @param capacityInForce by resource; only the cell's own are kept up
+ * @param leases in the order in which they would expire
+ */
+public record Snapshot(
+        ClusterConfig charter,
+        int cell,
+        long epoch,
+        long batchSeq,
+        Tally tally,
+        long clockMs,
+        Loans.Counters loans,
+        long[] capacityInForce,
+        long[] fencedAtMs,
+        List<HeldLease> leases) {
+    /** One live reservation. */
+    public record HeldLease(String id, Claims claims, long lengthMs, long deadlineMs) {}
+
+    /** That of the latest event. */
+    public long lastSeq() {
+        return tally.events();
+    }
+
+    /** The ledger of a cell that has applied nothing. */
+    public static Snapshot founding(ClusterConfig charter, int cell) {
+        Estate estate = new Estate(charter);
+        long[] fencedAtMs = new long[estate.cellCount()];
+        Arrays.fill(fencedAtMs, LedgerView.NOT_FENCED);
+        long[] capacities = IntStream.range(0, estate.resourceCount())
+                .mapToLong(index -> estate.resource(index).capacity())
+                .toArray();
+        return new Snapshot(
+                charter, cell, -1, 0, Tally.NONE, 0, new Loans(estate).counters(), capacities, fencedAtMs, List.of());
+    }
+}

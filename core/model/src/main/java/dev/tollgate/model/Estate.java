@@ -1,0 +1,232 @@
+package dev.tollgate.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** One version of the topology and its cells, indexed for quick use. Indexes keep their meaning in later versions. */
+public final class Estate {
+    /** The index of something that does not exist. */
+    public static final int NONE = -1;
+
+    /** The capacity of a quota that has been lifted: never reached, yet safe to add to. */
+    private static final long UNLIMITED = 1L << 55;
+
+    private final ClusterConfig charter;
+    private final Map<String, Integer> siteIndexes;
+    private final Map<String, Integer> cellIndexes;
+    private final Map<String, Integer> resourceIndexes;
+    private final Map<String, TenantLimit> limits = new HashMap<>();
+    private final int[] cellOfSite;
+    private final Resource[] resources;
+    /** By the sites at the two ends. The diagonal holds the sites' compute. */
+    private final int[][] resourceBetween;
+
+    public Estate(ClusterConfig charter) {
+        this.charter = charter;
+        siteIndexes = indexes(topology().sites().stream().map(Site::name).toList());
+        cellIndexes = indexes(cells().stream().map(Cell::name).toList());
+        resourceIndexes = indexes(charter.resources());
+        topology().tenants().forEach(limit -> limits.put(limit.name(), limit));
+        cellOfSite = new int[siteCount()];
+        for (int cell = 0; cell < cellCount(); cell++) {
+            for (String site : cells().get(cell).sites()) {
+                cellOfSite[siteIndex(site)] = cell;
+            }
+        }
+        resources = new Resource[charter.resources().size()];
+        resourceBetween = new int[siteCount()][siteCount()];
+        Arrays.stream(resourceBetween).forEach(row -> Arrays.fill(row, NONE));
+        charter.resources().forEach(this::defineAsRemoved);
+        defineCurrentResources();
+    }
+
+    /** A first version, with the default cells. */
+    public static Estate of(Topology topology) {
+        return new Estate(ClusterConfig.found(topology));
+    }
+
+    public ClusterConfig charter() {
+        return charter;
+    }
+
+    public Topology topology() {
+        return charter.topology();
+    }
+
+    public List<Cell> cells() {
+        return charter.cells();
+    }
+
+    public int cellCount() {
+        return cells().size();
+    }
+
+    public int cellIndex(String name) {
+        return cellIndexes.getOrDefault(name, NONE);
+    }
+
+    public int cellOfSite(int site) {
+        return cellOfSite[site];
+    }
+
+    public int siteCount() {
+        return topology().sites().size();
+    }
+
+    public Site site(int site) {
+        return topology().sites().get(site);
+    }
+
+    public int siteIndex(String name) {
+        return siteIndexes.getOrDefault(name, NONE);
+    }
+
+    public int resourceCount() {
+        return resources.length;
+    }
+
+    public Resource resource(int resource) {
+        return resources[resource];
+    }
+
+    public int resourceIndex(String name) {
+        return resourceIndexes.getOrDefault(name, NONE);
+    }
+
+    /** The resources that a cell owns, in order. A later version only adds to the end. */
+    public int[] ownedBy(int cell) {
+        return IntStream.range(0, resourceCount())
+                .filter(index -> resources[index].owner() == cell)
+                .toArray();
+    }
+
+    /** The resource that is the site's compute. */
+    public int compute(int site) {
+        return resourceBetween[site][site];
+    }
+
+    /** The resource that is the link from one site to another, or {@link #NONE}. A removed link has no capacity. */
+    public int link(int from, int to) {
+        return resourceBetween[from][to];
+    }
+
+    public @Nullable TenantLimit limitOf(String tenant) {
+        TenantLimit own = limits.get(tenant);
+        return own != null ? own : limits.get(TenantLimit.OTHERS);
+    }
+
+    /** The cell that decides the ID, for ever: that of its {@code @SITE}, or else one picked by its CRC-32. */
+    public int homeOf(String id) {
+        String site = QueryId.siteOf(id);
+        if (site != null) {
+            return cellOfSite[knownSite("id", site)];
+        }
+        CRC32 hash = new CRC32();
+        hash.update(id.getBytes(StandardCharsets.UTF_8));
+        return (int) (hash.getValue() % cellCount());
+    }
+
+    /** Throws an {@link InvalidInputException} if the query names a site that the estate has never had. */
+    public void checkSites(Query query) {
+        if (query.resultSite() != null) {
+            knownSite("result_site", query.resultSite());
+        }
+        knownSites("compute_sites", query.computeSites());
+        for (int i = 0; i < query.inputs().size(); i++) {
+            try {
+                knownSites("sites", query.inputs().get(i).sites());
+                knownSites("allowed_sites", query.inputs().get(i).allowedSites());
+            } catch (InvalidInputException fault) {
+                throw fault.within("inputs[" + i + "]");
+            }
+        }
+    }
+
+    private void knownSites(String field, @Nullable List<String> names) {
+        if (names != null) {
+            names.forEach(name -> knownSite(field, name));
+        }
+    }
+
+    private int knownSite(String field, String name) {
+        int site = siteIndex(name);
+        if (site == NONE) {
+            throw Require.unknownSite(field, name, topology().sites());
+        }
+        return site;
+    }
+
+    private void defineAsRemoved(String name) {
+        int arrow = name.indexOf('>');
+        if (name.contains(":")) {
+            defineQuota(name, UNLIMITED);
+        } else if (arrow >= 0) {
+            defineLink(name.substring(0, arrow), name.substring(arrow + 1), 0, 0, 0);
+        }
+    }
+
+    private void defineCurrentResources() {
+        for (int site = 0; site < siteCount(); site++) {
+            define(new Resource(
+                    site(site).name(),
+                    Resource.Kind.COMPUTE,
+                    site,
+                    site,
+                    site(site).millicores(),
+                    0,
+                    0,
+                    cellOfSite[site]));
+        }
+        for (Link link : topology().links()) {
+            defineLink(link.a(), link.b(), link.kbps(), link.usdPerGb(), link.rttMs());
+            defineLink(link.b(), link.a(), link.kbps(), link.usdPerGbBack(), link.rttMs());
+        }
+        for (TenantLimit limit : topology().tenants()) {
+            if (limit.maxCores() != null) {
+                defineQuota(Resource.coreQuotaName(limit.name()), Math.round(limit.maxCores() * 1e3));
+            }
+            if (limit.maxGbps() != null) {
+                defineQuota(Resource.bandwidthQuotaName(limit.name()), Math.round(limit.maxGbps() * 1e6));
+            }
+        }
+    }
+
+    private void defineLink(String fromName, String toName, long kbps, double usdPerGb, double rttMs) {
+        int from = siteIndex(fromName);
+        int to = siteIndex(toName);
+        boolean retired = site(from).state() == Site.State.RETIRED || site(to).state() == Site.State.RETIRED;
+        define(new Resource(
+                Resource.linkName(fromName, toName),
+                Resource.Kind.LINK,
+                from,
+                to,
+                retired ? 0 : kbps,
+                usdPerGb,
+                rttMs,
+                cellOfSite[from]));
+    }
+
+    private void defineQuota(String name, long capacity) {
+        define(new Resource(name, Resource.Kind.QUOTA, NONE, NONE, capacity, 0, 0, resourceIndex(name) % cellCount()));
+    }
+
+    private void define(Resource resource) {
+        int index = resourceIndex(resource.name());
+        resources[index] = resource;
+        if (resource.kind() != Resource.Kind.QUOTA) {
+            resourceBetween[resource.from()][resource.to()] = index;
+        }
+    }
+
+    private static Map<String, Integer> indexes(List<String> names) {
+        Map<String, Integer> indexes = new HashMap<>();
+        names.forEach(name -> indexes.put(name, indexes.size()));
+        return indexes;
+    }
+}

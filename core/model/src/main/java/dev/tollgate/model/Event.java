@@ -1,0 +1,49 @@
+package dev.tollgate.model;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a cell's committed history. {@code seq} counts from 1 without gaps; {@code time} is only for people. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Event.Admit.class, name = "admit"),
+    @JsonSubTypes.Type(value = Event.Reject.class, name = "reject"),
+    @JsonSubTypes.Type(value = Event.Release.class, name = "release"),
+    @JsonSubTypes.Type(value = Event.Loan.class, name = "loan"),
+    @JsonSubTypes.Type(value = Event.Capacity.class, name = "capacity"),
+    @JsonSubTypes.Type(value = Event.Amend.class, name = "topology"),
+    @JsonSubTypes.Type(value = Event.Fence.class, name = "fence")
+})
+public sealed interface Event {
+    long seq();
+
+    Instant time();
+
+    record Admit(long seq, Instant time, String id, Query query, Decision.Admission decision) implements Event {}
+
+    /** The query is null if the ID was cancelled before any query came. */
+    record Reject(
+            long seq, Instant time, String id, @Nullable Query query, Decision.Rejection decision) implements Event {}
+
+    record Release(
+            long seq,
+            Instant time,
+            String id,
+            Lease.State cause,
+            @Nullable Actual actual) implements Event {}
+
+    /** Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower. */
+    record Loan(long seq, Instant time, String resource, String owner, String borrower, long lent, long returned)
+            implements Event {}
+
+    /** A new capacity of one of this cell's resources is in force. A lower one is, once the resource has drained. */
+    record Capacity(long seq, Instant time, String resource, long capacity) implements Event {}
+
+    /** The cell has taken up a version of the topology. The first event of every history is one of these. */
+    record Amend(long seq, Instant time, ClusterConfig charter) implements Event {}
+
+    /** A cell is shut out for good. */
+    record Fence(long seq, Instant time, String cell) implements Event {}
+}

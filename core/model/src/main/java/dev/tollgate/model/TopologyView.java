@@ -1,0 +1,27 @@
+package dev.tollgate.model;
+
+import java.util.List;
+
+/**
+ * The body of {@code GET /v1/topology}.
+ *
+ * @param latest false if the first cell could not be asked, so that a later version may exist
+ * @param resources as in {@link ClusterConfig}
+ */
+public record TopologyView(
+        long version,
+        boolean latest,
+        Topology topology,
+        List<Cell> cells,
+        List<String> resources,
+        List<String> fencedCells) {
+
+    public static TopologyView of(ClusterConfig charter, boolean latest, List<String> fencedCells) {
+        return new TopologyView(
+                charter.version(), latest, charter.topology(), charter.cells(), charter.resources(), fencedCells);
+    }
+
+    public ClusterConfig charter() {
+        return new ClusterConfig(version, topology, cells, resources);
+    }
+}

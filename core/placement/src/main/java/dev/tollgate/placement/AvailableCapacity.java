@@ -1,0 +1,24 @@
+package dev.tollgate.placement;
+
+/** How full the estate is, as one cell sees it, by resource index. It does not change while a plan is being made. */
+public interface AvailableCapacity {
+    /** What the resource can carry now: its capacity, less a site's unhealthy cores. */
+    long capacity(int resource);
+
+    /** What all cells hold or are about to. Other cells' shares are seen late. It can be above the capacity. */
+    long used(int resource);
+
+    /** This cell's part of what is used, which is always up to date. */
+    default long ownUse(int resource) {
+        return used(resource);
+    }
+
+    /** The most that a new placement may take: never negative, and never above capacity less used. */
+    long free(int resource);
+
+    /**
+     * False for a site or link that has stopped answering. No placement may run at, read from, route through or send
+     * its result to a site whose compute is unreachable.
+     */
+    boolean reachable(int resource);
+}

@@ -1,0 +1,13 @@
+package dev.tollgate.placement;
+
+import dev.tollgate.model.Query;
+
+/** Places one query at a time. It changes neither prices nor room, so several can work side by side. */
+public interface Planner {
+    /**
+     * Plans a query whose sites the estate knows.
+     *
+     * @param value what admitting it is worth now: its own value, capped for its tenant and raised for its wait
+     */
+    Verdict plan(Query query, double value, AvailableCapacity room);
+}

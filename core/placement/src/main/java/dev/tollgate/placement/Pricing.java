@@ -1,0 +1,68 @@
+package dev.tollgate.placement;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import java.util.List;
+
+/**
+ * One cell's prices, and what it learns to set them. It may all be lost, so no promise rests on it. One thread calls
+ * it, and never while one of its planners is at work. Times are seconds on that cell's own clock.
+ */
+public interface Pricing {
+    /** A query and its value, as capped for its tenant. */
+    record Offer(Query query, double value) {}
+
+    /** A planner that follows these prices. Each thread needs its own. */
+    Planner newPlanner();
+
+    /** A query has come to this cell. It is told once, before the first plan. */
+    void offered(Query query, double value, double nowS);
+
+    /** An admission is durable. */
+    void admitted(Query query, Placement placement, double nowS);
+
+    /** A reservation has ended. It may be one that an earlier leader admitted, of which this one was never told. */
+    void released(Query query, Placement placement, double nowS);
+
+    /** Lets time pass. It is called about ten times a second. */
+    void advance(AvailableCapacity room, double nowS);
+
+    /** Whether a burst is under way that does not fit, so that its queries are best gathered and decided together. */
+    default boolean isCrowded() {
+        return false;
+    }
+
+    /** These are all the gathered queries. Those that are not marginal are about to be planned. */
+    default void gathered(List<Offer> offers, AvailableCapacity room, double nowS) {}
+
+    /** Whether a gathered query is so close to the price that it is best decided when more is known of the burst. */
+    default boolean isMarginal(Offer offer) {
+        return false;
+    }
+
+    /** The room that a query takes for its value. Of gathered queries, the least bulky is planned first. */
+    default double bulk(Offer offer) {
+        return 0;
+    }
+
+    /** What another cell should hear. It is sent about ten times a second, and may be lost or late. */
+    double[] newsFor(int cell);
+
+    /** News from a cell that has the same version of the estate. */
+    void hear(int cell, double[] news, double nowS);
+
+    /** What the cell's next leader should start from. */
+    default double[] notes() {
+        return new double[0];
+    }
+
+    /** Takes up an earlier leader's notes, before anything else is called. They may be empty. */
+    default void recall(double[] notes, double writtenAtS) {}
+
+    /** Carries what was learned over to a later version of the estate. Earlier planners are no longer used. */
+    void amend(Estate estate);
+
+    /** What holding the whole resource for one second would cost at its present marginal price. */
+    double price(int resource, AvailableCapacity room);
+}

@@ -1,0 +1,125 @@
+package dev.tollgate.placement.flow;
+
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.placement.AvailableCapacity;
+import dev.tollgate.placement.Costs;
+import dev.tollgate.placement.Planner;
+import dev.tollgate.placement.Tariff;
+import dev.tollgate.placement.Verdict;
+import java.math.BigDecimal;
+import java.util.List;
+
+/**
+ * Places a query by its min-cost flow, and admits it if that costs at most its value above the same query on an idle
+ * estate. A tariff that returns equal costs for both has no threshold. One thread may use it at a time.
+ */
+public final class FlowPlanner implements Planner {
+    private final Network network;
+    private final Tariff tariff;
+    private final boolean onlyJoinsMove;
+    private final Solver solver;
+    private final Tally tally;
+    private final Blockers blockers;
+    private final Messages messages;
+    private final Refusals refusals;
+
+    public FlowPlanner(Estate estate, Tariff tariff) {
+        this(estate, tariff, false);
+    }
+
+    private FlowPlanner(Estate estate, Tariff tariff, boolean onlyJoinsMove) {
+        this.tariff = tariff;
+        this.onlyJoinsMove = onlyJoinsMove;
+        network = new Network(estate);
+        solver = new Solver(network);
+        tally = new Tally(network);
+        blockers = new Blockers(network, tally);
+        messages = new Messages(network);
+        refusals = new Refusals(network, solver, tally, blockers, messages);
+    }
+
+    /** A planner that runs each input at one of its copies, unless it is joined with another. */
+    public static FlowPlanner local(Estate estate, Tariff tariff) {
+        return new FlowPlanner(estate, tariff, true);
+    }
+
+    /** The prices that it follows, so that another solver can be given the same problem. */
+    public Tariff tariff() {
+        return tariff;
+    }
+
+    @Override
+    public Verdict plan(Query query, double value, AvailableCapacity room) {
+        Demand demand = new Demand(network, query, onlyJoinsMove, query.maxUsd());
+        Costs present = tariff.present(query, room);
+        Outcome outcome = solver.solve(demand, room, present);
+        Flow best = outcome.fitting();
+        if (best == null || !tally.of(best.parts()).fits(demand, room)) {
+            return new Verdict.Refuse(refusals.explain(demand, room, outcome));
+        }
+        Costs idle = tariff.idle(query, room);
+        return idle.equals(present)
+                ? place(demand, best, room, present, 0, value)
+                : weigh(demand, best, room, present, idle, value);
+    }
+
+    private Verdict weigh(Demand demand, Flow best, AvailableCapacity room, Costs present, Costs idle, double value) {
+        double cost = tally.of(best.parts()).cost(present);
+        double idleCost = tally.cost(idle);
+        if (cost <= value && staysWithItsData(demand, best)) {
+            // No idle cost could change the verdict, and this one is close: a second search would double the time.
+            return place(demand, best, room, present, Math.max(0, cost - idleCost), value);
+        }
+        Flow ideal = solver.solve(demand, Rooms.idle(room), idle).fitting();
+        if (ideal == null) {
+            ideal = best;
+        }
+        idleCost = Math.min(idleCost, tally.of(ideal.parts()).cost(idle));
+        if (cost - idleCost > value && tally.fits(demand, room) && tally.cost(present) < cost) {
+            // The second search did better than the first, and the query must not pay for the difference.
+            best = ideal;
+            cost = tally.cost(present);
+        }
+        double excess = Math.max(0, cost - idleCost);
+        if (excess <= value) {
+            return place(demand, best, room, present, excess, value);
+        }
+        BigDecimal needed = Messages.roundedUp(excess);
+        List<Decision.Blocker> dear = blockers.dear(room, present, idle, excess, best, ideal);
+        return new Verdict.Refuse(new Decision.Rejection(
+                demand.query.id(),
+                Reasons.CONGESTED,
+                true,
+                needed.doubleValue(),
+                dear,
+                messages.congested(dear, needed)));
+    }
+
+    /** Whether each task runs whole at a copy of one of its inputs. */
+    private static boolean staysWithItsData(Demand demand, Flow flow) {
+        boolean[] stays = new boolean[demand.commodities.length];
+        for (Flow.Part part : flow.parts()) {
+            stays[part.column().input] = part.column().routeLinks == 0;
+        }
+        int staying = 0;
+        for (Task task : demand.tasks) {
+            for (Commodity member : task.members()) {
+                if (stays[member.input()]) {
+                    staying++;
+                    break;
+                }
+            }
+        }
+        return staying == demand.tasks.length && flow.parts().size() == stays.length;
+    }
+
+    private Verdict place(
+            Demand demand, Flow flow, AvailableCapacity room, Costs present, double excess, double value) {
+        List<Flow.Part> parts = Slivers.without(flow, demand, room, present, tally);
+        return new Verdict.Place(
+                new Decision.Admission(demand.query.id(), Placements.of(network, parts, tally, room), excess, value));
+    }
+}

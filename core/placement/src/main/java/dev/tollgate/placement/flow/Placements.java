@@ -1,0 +1,44 @@
+package dev.tollgate.placement.flow;
+
+import dev.tollgate.model.Amounts;
+import dev.tollgate.model.Placement;
+import dev.tollgate.placement.AvailableCapacity;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Writes a flow that fits in the model's terms. */
+final class Placements {
+    private static final Comparator<Placement.Part> BY_INPUT_THEN_LARGEST = (one, other) ->
+            one.input() != other.input() ? one.input() - other.input() : Double.compare(other.share(), one.share());
+
+    private Placements() {}
+
+    static Placement of(Network network, List<Flow.Part> flow, Tally tally, AvailableCapacity room) {
+        List<Placement.Part> parts = new ArrayList<>(flow.size());
+        for (Flow.Part part : flow) {
+            parts.add(part(network, part.column(), part.share()));
+        }
+        parts.sort(BY_INPUT_THEN_LARGEST);
+        int[] resources = tally.of(flow).resources();
+        Amounts.Builder millicores = new Amounts.Builder(resources.length);
+        Amounts.Builder kbps = new Amounts.Builder(resources.length);
+        for (int resource : resources) {
+            // An amount that fills a resource can pass it by a rounding error.
+            long amount = Math.min(tally.whole(resource), room.free(resource));
+            (network.isLink(resource) ? kbps : millicores)
+                    .add(network.estate.resource(resource).name(), amount);
+        }
+        return new Placement(List.copyOf(parts), new Placement.Reserved(millicores.build(), kbps.build()), tally.usd());
+    }
+
+    private static Placement.Part part(Network network, Column column, double share) {
+        int resultStart = column.routeLinks + 1;
+        return new Placement.Part(
+                column.input,
+                Math.min(1, share),
+                network.siteNames[column.site],
+                network.route(column.site, column.resources, 0, column.routeLinks),
+                network.route(column.site, column.resources, resultStart, column.resultLinks));
+    }
+}

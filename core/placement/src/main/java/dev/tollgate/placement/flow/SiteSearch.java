@@ -1,0 +1,110 @@
+package dev.tollgate.placement.flow;
+
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the sites of one query's whole tasks: it solves the flow for one choice, and lets the prices name the next. */
+final class SiteSearch {
+    /** A choice is tried only if it might save this share of the cost. */
+    private static final double WORTH_TRYING = 0.05;
+    /** How many choices in a row may fail to improve a flow that fits. */
+    private static final int PATIENCE = 2;
+
+    /** Two, so that tasks can swap sites. */
+    private static final int MOST_MOVES = 2;
+    /** An overflow below this, in millicores or kbit/s, proves nothing. */
+    private static final double LEAST_OVERFLOW = 0.1;
+
+    private static final long STEPS_FOR_ONE_CHOICE = 50_000;
+
+    private final Demand demand;
+    private final Market market;
+    private final Router router;
+    private final Basis basis;
+    private final Effort effort;
+    private final FlowSolver solver;
+    private final Cuts cuts;
+    /** Whether every choice tried so far is proved to overflow. */
+    private boolean triedOnesOverflow = true;
+
+    private boolean impossible;
+
+    SiteSearch(Demand demand, Market market, Router router, Basis basis, Effort effort) {
+        this.demand = demand;
+        this.market = market;
+        this.router = router;
+        this.basis = basis;
+        this.effort = effort;
+        solver = new FlowSolver(demand, market, router, basis);
+        cuts = new Cuts(demand.wholeTasks, effort);
+    }
+
+    Outcome run() {
+        Flow best = solver.first();
+        if (best == null) {
+            return new Outcome(null, true);
+        }
+        if (best.fits() && demand.wholeTasks == 0) {
+            return new Outcome(best, false);
+        }
+        Flow last = best;
+        for (int failures = 0; failures < PATIENCE && solver.converged(); ) {
+            if (last != null) {
+                learnFrom(last);
+            }
+            int[] sites = best.fits() ? cheaperChoice(best) : choiceThatMayFit(best);
+            if (sites == null || effort.isSpent()) {
+                break;
+            }
+            last = solver.moved(best, sites);
+            if (last == null) {
+                cuts.exclude(sites);
+            } else if (last.fits() == best.fits() ? last.cost() < best.cost() : last.fits()) {
+                best = last;
+                failures = 0;
+            } else if (best.fits()) {
+                failures++;
+            }
+        }
+        return new Outcome(best, impossible);
+    }
+
+    private void learnFrom(Flow flow) {
+        double base = flow.cost() - solver.slack();
+        double[][] prices = new double[demand.wholeTasks][];
+        for (int index = 0; index < prices.length; index++) {
+            double paid = 0;
+            for (Commodity member : demand.tasks[index].members()) {
+                paid += basis.priceOf(member.input());
+            }
+            base -= paid;
+            prices[index] = router.sitePrices(demand.tasks[index], flow.fits() ? paid : Double.POSITIVE_INFINITY);
+        }
+        cuts.add(base, prices);
+        cuts.exclude(flow.sites());
+        triedOnesOverflow &= !flow.fits() && cuts.bound(flow.sites()) >= leastCostOfOverflow();
+    }
+
+    private int @Nullable [] cheaperChoice(Flow best) {
+        double target = best.cost() * (1 - WORTH_TRYING);
+        int[] sites = cuts.mostPromising(best.sites(), 1, target, STEPS_FOR_ONE_CHOICE);
+        return sites != null || demand.wholeTasks < 2
+                ? sites
+                : cuts.mostPromising(best.sites(), MOST_MOVES, target, STEPS_FOR_ONE_CHOICE);
+    }
+
+    private int @Nullable [] choiceThatMayFit(Flow best) {
+        int[] sites = cuts.mostPromising(best.sites(), 1, leastCostOfOverflow(), STEPS_FOR_ONE_CHOICE);
+        if (sites == null) {
+            sites = cuts.mostPromising(best.sites(), demand.wholeTasks, leastCostOfOverflow(), STEPS_FOR_ONE_CHOICE);
+        }
+        if (sites == null && !cuts.wasExhaustive()) {
+            return cuts.mostPromising(best.sites(), 1, best.cost(), STEPS_FOR_ONE_CHOICE);
+        }
+        impossible = sites == null && triedOnesOverflow;
+        return sites;
+    }
+
+    private double leastCostOfOverflow() {
+        return market.penalty() * (LEAST_OVERFLOW + 1e-7 * (demand.totalKbps + demand.totalMillicores));
+    }
+}

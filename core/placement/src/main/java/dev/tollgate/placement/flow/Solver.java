@@ -1,0 +1,43 @@
+package dev.tollgate.placement.flow;
+
+import dev.tollgate.placement.AvailableCapacity;
+import dev.tollgate.placement.Costs;
+
+/** Finds the cheapest flow of a query in a room. It keeps its working memory from one search to the next. */
+final class Solver {
+    /** About 10 ms. The first guess is always finished. */
+    private static final long STEPS = 2_000_000;
+    /** One unit of overflow costs this many times what a placement is expected to cost at most. */
+    private static final double PENALTY_FACTOR = 1e3;
+
+    private final Network network;
+    private final Effort effort = new Effort();
+    private final Market market;
+    private final Router router;
+    private final Basis basis;
+
+    Solver(Network network) {
+        this.network = network;
+        market = new Market(network);
+        router = new Router(network, market, effort);
+        basis = new Basis(market, effort);
+    }
+
+    Outcome solve(Demand demand, AvailableCapacity room, Costs costs) {
+        double gb = demand.totalKbps * demand.gbPerKbps;
+        double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
+        Outcome outcome = search(demand, room, costs, expected);
+        if (outcome.fitting() == null && market.dearestCost() > 10 * expected) {
+            // Prices were so high that an overflow may have looked like a bargain.
+            return search(demand, room, costs, market.dearestCost());
+        }
+        return outcome;
+    }
+
+    private Outcome search(Demand demand, AvailableCapacity room, Costs costs, double expectedCost) {
+        effort.allow(STEPS);
+        market.open(demand, room, costs, PENALTY_FACTOR * expectedCost);
+        router.open(demand);
+        return new SiteSearch(demand, market, router, basis, effort).run();
+    }
+}

@@ -1,0 +1,2 @@
+/** Prices resources, and finds the cheapest placement of one query. Pure. */
+package dev.tollgate.placement;

@@ -1,2 +1,0 @@
-/** What every process shares: its configuration and its connections to other nodes. */
-package dev.tollgate.node;

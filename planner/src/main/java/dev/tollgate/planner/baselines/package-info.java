@@ -1,2 +1,0 @@
-/** Policies that learn nothing, to compare the default with. */
-package dev.tollgate.planner.baselines;

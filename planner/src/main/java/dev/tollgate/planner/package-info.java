@@ -1,2 +1,0 @@
-/** Prices resources, and finds the cheapest placement of one query. Pure. */
-package dev.tollgate.planner;

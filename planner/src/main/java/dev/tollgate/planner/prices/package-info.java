@@ -1,2 +1,0 @@
-/** The default prices: exponential curves that learn their own height and width, and a toll for bursts. */
-package dev.tollgate.planner.prices;

@@ -1,0 +1,245 @@
+package dev.tollgate.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Outbox;
+import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Cell;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.placement.Policy;
+import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.Members;
+import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.NodeConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a cell. It keeps the ledger, and decides queries while it leads. Any thread may call it. */
+public final class Replica implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** How a leader reaches the rest of the cluster. No call may block. */
+    public interface Network {
+        void sendToCell(int cell, Message.Gossip news);
+
+        void sendToSite(String site, Message.Probe probe);
+    }
+
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final AtomicReference<IOException> failure = new AtomicReference<>();
+    private final Unrest unrest = new Unrest();
+    private final Cell cell;
+    private final DataFolder data;
+    private final Closeable claim;
+    private final Consensus consensus;
+    private final LeaderThread leaderThread;
+
+    /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
+    public static Replica start(NodeConfig config, Policy policy, Network network) throws IOException {
+        return start(config, policy, network, Tuning.DEFAULT);
+    }
+
+    static Replica start(NodeConfig config, Policy policy, Network network, Tuning tuning) throws IOException {
+        Replica replica = new Replica(config, policy, network, tuning);
+        try {
+            replica.consensus.start();
+        } catch (IOException | RuntimeException fault) {
+            replica.close();
+            throw replica.explain("cannot start", fault);
+        }
+        replica.leaderThread.start();
+        return replica;
+    }
+
+    private Replica(NodeConfig config, Policy policy, Network network, Tuning tuning) throws IOException {
+        int index = cellIndex(config);
+        cell = config.founding().cells().get(index);
+        Members members = Members.of(config, cell);
+        data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
+        claim = data.claim();
+        try {
+            Snapshot founding = Snapshot.founding(config.founding(), index);
+            consensus = new Consensus(config, members, data, founding, tuning, new Wiring(network));
+        } catch (IOException | RuntimeException fault) {
+            claim.close();
+            if (fault instanceof InvalidInputException invalid) {
+                throw invalid;
+            }
+            throw explain("cannot start", fault);
+        }
+        leaderThread = new LeaderThread(
+                consensus,
+                (opening, now) ->
+                        new Leader(opening, config.name(), consensus.history(), policy, new Wiring(network), now),
+                this::fail);
+    }
+
+    private static int cellIndex(NodeConfig config) {
+        if (config.dataDir() == null || config.listen().raft() == null) {
+            throw new InvalidInputException(
+                    config.dataDir() == null ? "data_dir" : "listen.raft", "is missing. A replica needs it.");
+        }
+        List<String> cells = config.founding().cells().stream().map(Cell::name).toList();
+        if (config.cell() == null || !cells.contains(config.cell())) {
+            throw new InvalidInputException("cell", "must be one of " + cells + ".");
+        }
+        return cells.indexOf(config.cell());
+    }
+
+    /** Answers exactly once, maybe on the leader's thread, so {@code reply} must be quick. */
+    public void request(Request request, Consumer<Answer> reply) {
+        leaderThread.request(request, reply);
+    }
+
+    public void receive(Message message) {
+        if (message instanceof Message.Gossip news) {
+            unrest.heard(news.cell(), Monotonic.millis());
+        }
+        leaderThread.receive(message);
+    }
+
+    /** The name of the node that leads the cell, as far as this one knows. */
+    public @Nullable String leader() {
+        return stopped.isDone() ? null : consensus.leader();
+    }
+
+    /** Why this replica neither votes nor answers, or null once it has caught up. */
+    public @Nullable String obstacle() {
+        return consensus.obstacle();
+    }
+
+    /**
+     * The events that this replica has applied, which on a follower may lag. It reads the disk, and so may block.
+     *
+     * @throws IllegalStateException while a checkpoint is being installed, and once stopped
+     */
+    public List<Event> events(long after, int limit) {
+        try {
+            return consensus.history().events(after, limit);
+        } catch (CompletionException | RejectedExecutionException fault) {
+            throw new IllegalStateException("The history is closed.", fault);
+        }
+    }
+
+    /** Takes up new addresses of the cell's other replicas. Their names must stay the same. */
+    public void readdress(NodeConfig config) {
+        consensus.readdress(Members.of(config, cell));
+    }
+
+    /** Completes when the replica has stopped: with an {@link IOException} that says why, unless it was closed. */
+    public CompletableFuture<Void> stopped() {
+        return stopped.copy();
+    }
+
+    /** The caller may be a thread that closing waits for. */
+    private void fail(Throwable cause) {
+        IOException explained = explain("has stopped, and acknowledges nothing more", cause);
+        if (!stopped.isDone() && failure.compareAndSet(null, explained)) {
+            leaderThread.close();
+            LOG.error(explained.getMessage(), cause);
+            stopped.completeExceptionally(explained);
+            Threads.named("replica-stop").newThread(this::close).start();
+        }
+    }
+
+    private IOException explain(String what, Throwable fault) {
+        Throwable root = fault;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        String cure = root instanceof BindException
+                ? "Free the port in listen.raft, or choose another."
+                : "If the disk is full, free some space and start it again. If the data is damaged, start it with an"
+                        + " empty folder, and it copies the cell's data from the other replicas.";
+        return new IOException("The replica in " + data.root() + " " + what + ": " + root + ". " + cure, fault);
+    }
+
+    @Override
+    public synchronized void close() {
+        leaderThread.close();
+        stopped.complete(null);
+        try (claim) {
+            consensus.close();
+        } catch (IOException fault) {
+            LOG.warn("The replica did not close cleanly.", fault);
+        }
+    }
+
+    /** Joins the leader to the log and the network. */
+    private final class Wiring implements Outbox, Consensus.Listener {
+        private final PlannerPool crew = new PlannerPool(Runtime.getRuntime().availableProcessors());
+        private final Network network;
+
+        Wiring(Network network) {
+            this.network = network;
+        }
+
+        @Override
+        public void propose(Batch batch) {
+            consensus.propose(batch);
+        }
+
+        @Override
+        public void sendToCell(int to, Message.Gossip news) {
+            network.sendToCell(to, news);
+        }
+
+        @Override
+        public void sendToSite(String site, Message.Probe probe) {
+            network.sendToSite(site, probe);
+        }
+
+        @Override
+        public void sideBySide(int pieces, List<IntConsumer> hands) {
+            crew.share(pieces, hands);
+        }
+
+        @Override
+        public void applied(Applied applied) {
+            leaderThread.applied(applied);
+        }
+
+        @Override
+        public void lost(long epoch) {
+            leaderThread.lost(epoch);
+        }
+
+        @Override
+        public void leadChanged() {
+            leaderThread.wake();
+        }
+
+        @Override
+        public boolean estateIsCalm() {
+            return unrest.calm(Monotonic.millis());
+        }
+
+        @Override
+        public void failed(Throwable cause) {
+            fail(cause);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tollgate.replica.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a leader step down once it no longer hears a majority. Ratis checks that only when it has nothing to log, so a
+ * busy leader that can send but not hear would keep its followers from electing another for ever.
+ */
+final class CheckQuorum {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckQuorum.class);
+
+    /** Longer than any election timeout, so that a slow spell costs no leader that its followers would have kept. */
+    private static final long SILENCE_MS = 2500;
+
+    private static final long PERIOD_MS = 500;
+
+    private final LocalLog log;
+    private boolean wasAlone;
+
+    CheckQuorum(LocalLog log) {
+        this.log = log;
+    }
+
+    /** It takes two looks, since the first may come right after a pause of this process. Returns the next pause. */
+    long step() throws IOException {
+        RaftServer.Division division = log.division();
+        boolean alone = division.getInfo().isLeader() && !hearsMajority(division);
+        if (alone && wasAlone) {
+            LOG.warn("Giving up the lead: most replicas of the cell have been silent for {} ms.", SILENCE_MS);
+            RaftGroupMemberId self = division.getMemberId();
+            Future<?> unused = division.getRaftServer()
+                    .transferLeadershipAsync(new TransferLeadershipRequest(
+                            ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0, null, SILENCE_MS));
+        }
+        wasAlone = alone;
+        return PERIOD_MS;
+    }
+
+    private static boolean hearsMajority(RaftServer.Division division) {
+        List<ServerRpcProto> followers =
+                division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+        long heard = followers.stream()
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() < SILENCE_MS)
+                .count();
+        return 2 * heard >= followers.size();
+    }
+}

@@ -1,0 +1,229 @@
+package dev.tollgate.replica.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** This replica's part in its cell's Raft group. */
+public final class Consensus implements AutoCloseable {
+    public static final long NOT_LEADING = -1;
+
+    private static final long SURVEY_PAUSE_MS = 50;
+    private static final long WATCH_PAUSE_MS = 500;
+
+    /** Called from any thread. No call may block. */
+    public interface Listener {
+        /** In the order of the log, whoever proposed it. */
+        void applied(Applied applied);
+
+        /** A batch of that epoch may not have been applied. */
+        void lost(long epoch);
+
+        void leadChanged();
+
+        /** False while another cell changes its leader, which is a bad moment for this one to do so by choice. */
+        boolean estateIsCalm();
+
+        /** The replica cannot go on, and must be closed. */
+        void failed(Throwable cause);
+    }
+
+    /** Work that is done again and again, and may wait for another replica. */
+    private interface Chore {
+        /** Returns the milliseconds until the next step. */
+        long step() throws IOException;
+    }
+
+    private final Candidacy candidacy;
+    private final Listener listener;
+    private final LocalLog log = new LocalLog();
+    private final RestartRule rule = new RestartRule(log::last);
+    private final CheckQuorum abdication = new CheckQuorum(log);
+    private final ClientId proposerId = ClientId.randomId();
+    private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
+    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(3, Threads.named("raft-watcher"));
+    private final @Nullable Tls tls;
+    private final Addresses addresses;
+    private final LedgerMachine machine;
+    private final RaftServer server;
+    private final Survey survey;
+    private final Handover handover;
+    private final ElectionTimer vigil;
+    private volatile boolean closed;
+    private long calls;
+
+    public Consensus(
+            NodeConfig config, Members members, DataFolder data, Snapshot founding, Tuning tuning, Listener listener)
+            throws IOException {
+        // Otherwise Ratis ends the process when a port is taken, or when any thread at all dies.
+        ExitUtils.disableSystemExit();
+        candidacy = new Candidacy(members);
+        this.listener = listener;
+        Checkpoints checkpoints = new Checkpoints(data);
+        RaftProperties properties =
+                Settings.of(data, requireNonNull(config.listen().raft()), tuning);
+        Parameters parameters = new Parameters();
+        tls = config.security() == null ? null : new Tls(config.security());
+        if (tls != null) {
+            Settings.secure(parameters, tls);
+        }
+        addresses = new Addresses(members.addresses());
+        Transport.install(new Transport.Parts(addresses, rule, candidacy, log, checkpoints), properties, parameters);
+        machine = new LedgerMachine(data, founding, tuning, checkpoints, log, listener);
+        RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(members.self()))
+                .setGroup(RaftGroup.valueOf(group, members.peers()))
+                .setStateMachine(machine)
+                .setProperties(properties)
+                .setParameters(parameters)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        log.attach(server.getDivision(group));
+        Dialler dialler = (Dialler) server.getServerRpc();
+        survey = new Survey(members.others(), rule, log, dialler, data);
+        handover = new Handover(members.preferred(), tuning.probation(), log, dialler);
+        vigil = new ElectionTimer(members, rule, log, dialler);
+    }
+
+    public void start() throws IOException {
+        server.start();
+        watcher.execute(() -> repeat(this::watch));
+        watcher.execute(() -> repeat(vigil::step));
+        watcher.execute(() -> repeat(abdication::step));
+    }
+
+    private void repeat(Chore chore) {
+        try {
+            Future<?> unused = watcher.schedule(() -> repeat(chore), chore.step(), TimeUnit.MILLISECONDS);
+        } catch (IOException | RuntimeException fault) {
+            if (!closed) {
+                listener.failed(fault);
+            }
+        }
+    }
+
+    private long watch() throws IOException {
+        if (!log.division().getInfo().isAlive()) {
+            throw new IOException("Ratis has shut down. The log above gives its reason.");
+        }
+        if (rule.caughtUp()) {
+            handover.step(listener.estateIsCalm());
+            return WATCH_PAUSE_MS;
+        }
+        survey.step();
+        candidacy.stillBehind();
+        return SURVEY_PAUSE_MS;
+    }
+
+    /** Returns at once. The batch comes back to the listener as applied, or its epoch as lost. */
+    public void propose(Batch batch) {
+        Future<?> unused = CompletableFuture.completedFuture(batch)
+                .thenComposeAsync(this::submitPieces, proposer)
+                .whenComplete((reply, fault) -> {
+                    if (fault != null || !reply.isSuccess()) {
+                        LoggerFactory.getLogger(Consensus.class)
+                                .debug("A proposal failed.", fault != null ? fault : reply.getException());
+                        listener.lost(batch.epoch());
+                    }
+                });
+    }
+
+    /** Only the last reply matters: if a piece fails, so do all after it. */
+    private CompletableFuture<RaftClientReply> submitPieces(Batch batch) {
+        List<CompletableFuture<RaftClientReply>> replies =
+                Proposal.of(batch).stream().map(this::submit).toList();
+        return replies.get(replies.size() - 1);
+    }
+
+    private CompletableFuture<RaftClientReply> submit(Proposal proposal) {
+        RaftServer.Division division = log.division();
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(proposerId)
+                .setServerId(division.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(++calls)
+                .setMessage(proposal)
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            // The server's own method would only pass it to another thread, and wait.
+            return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+        } catch (IOException fault) {
+            return CompletableFuture.failedFuture(fault);
+        }
+    }
+
+    /** The term in which this replica leads, or {@link #NOT_LEADING}. */
+    public long leadingTerm() {
+        DivisionInfo info = log.division().getInfo();
+        return info.isLeaderReady() ? info.getCurrentTerm() : NOT_LEADING;
+    }
+
+    /** Whether it has won an election, even if it has committed nothing yet. */
+    public boolean elected() {
+        return log.division().getInfo().isLeader();
+    }
+
+    public @Nullable String leader() {
+        RaftPeerId leader = log.division().getInfo().getLeaderId();
+        return leader == null ? null : leader.toString();
+    }
+
+    /** Why it neither votes nor answers, or null once it has caught up. */
+    public @Nullable String obstacle() {
+        return rule.caughtUp() ? null : survey.obstacle();
+    }
+
+    public DiskHistory history() {
+        return machine.history();
+    }
+
+    public void readdress(Members moved) {
+        addresses.update(moved.addresses());
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        watcher.shutdownNow();
+        proposer.shutdownNow();
+        try (tls) {
+            server.close();
+        } finally {
+            machine.close();
+            addresses.close();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.model.Cell;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.transport.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftPeer;
+
+/**
+ * The replicas of one cell.
+ *
+ * @param addresses of the others, by name
+ * @param preferred the one that should lead
+ */
+public record Members(String self, Map<String, String> addresses, String preferred) {
+    public static Members of(NodeConfig config, Cell cell) {
+        Map<String, String> addresses = new TreeMap<>();
+        TreeMap<String, String> sites = new TreeMap<>(Map.of(config.name(), config.site()));
+        for (NodeConfig.Peer peer : config.peers()) {
+            boolean fellow =
+                    peer.role() == NodeConfig.Role.REPLICA && cell.name().equals(peer.cell());
+            if (fellow && !peer.name().equals(config.name())) {
+                if (peer.raft() == null) {
+                    throw new InvalidInputException("peers", "has no raft address for " + peer.name() + ". Add it.");
+                }
+                addresses.put(peer.name(), peer.raft());
+                sites.put(peer.name(), peer.site());
+            }
+        }
+        if (sites.size() != cell.replicaSites().size()) {
+            throw new InvalidInputException(
+                    "peers",
+                    "gives cell '" + cell.name() + "' the replicas " + sites.keySet() + ", but it was founded with "
+                            + cell.replicaSites().size() + ". List them all.");
+        }
+        String preferred = sites.keySet().stream()
+                .filter(name -> cell.replicaSites().get(0).equals(sites.get(name)))
+                .findFirst()
+                .orElse(sites.firstKey());
+        return new Members(config.name(), addresses, preferred);
+    }
+
+    List<String> others() {
+        return List.copyOf(addresses.keySet());
+    }
+
+    /** How many others come before this replica as the leader's successor: the preferred one, and then by name. */
+    long rankAfter(String leader) {
+        return addresses.keySet().stream()
+                .filter(other -> !other.equals(leader) && outranks(other, self))
+                .count();
+    }
+
+    boolean outranks(String one, String other) {
+        return one.equals(preferred) || (!other.equals(preferred) && one.compareTo(other) < 0);
+    }
+
+    List<RaftPeer> peers() {
+        return Stream.concat(Stream.of(self), addresses.keySet().stream())
+                .sorted()
+                .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
+                .toList();
+    }
+}

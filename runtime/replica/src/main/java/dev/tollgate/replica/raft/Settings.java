@@ -1,0 +1,107 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.transport.Tls;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
+import org.apache.ratis.util.NetUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Ratis's settings. journal/replication.md gives the reasons at length. */
+final class Settings {
+    /** A follower votes for no other until its leader has been silent for this long. */
+    static final long ELECTION_MIN_MS = 1000;
+
+    static final long ELECTION_MAX_MS = 1600;
+    static final int MAX_ENTRY_BYTES = 2 * Proposal.MAX_BYTES;
+
+    static {
+        // Otherwise gRPC unpacks a native library into the temporary folder, though it is told not to use it.
+        System.setProperty("org.apache.ratis.thirdparty.io.netty.transport.noNative", "true");
+    }
+
+    private Settings() {}
+
+    static RaftProperties of(DataFolder data, String listen, Tuning tuning) {
+        RaftProperties properties = new RaftProperties();
+        network(properties, NetUtils.createSocketAddr(listen));
+        elections(properties, tuning);
+        log(properties, data, tuning);
+        return properties;
+    }
+
+    /** Both ends show a certificate. Native handshakes cost a fraction of the JDK's. */
+    static void secure(Parameters parameters, Tls tls) {
+        GrpcConfigKeys.TLS.setConf(
+                parameters,
+                GrpcTlsConfig.newBuilder()
+                        .setKeyManager(tls.keyManager())
+                        .setTrustManager(tls.trustManager())
+                        .setMutualTls(true)
+                        .setSslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+                        .build());
+    }
+
+    private static void network(RaftProperties properties, InetSocketAddress listen) {
+        GrpcConfigKeys.Server.setHost(properties, listen.getHostString());
+        GrpcConfigKeys.Server.setPort(properties, listen.getPort());
+        GrpcConfigKeys.setUseEpoll(properties, false);
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
+        // The defaults leave a long link nearly idle.
+        GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
+        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 256);
+        RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,3, 200ms," + Integer.MAX_VALUE / 2);
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
+        // Their product, 8 s, is how long a piece of a checkpoint may take.
+        GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, 32);
+        GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(properties, millis(250));
+    }
+
+    private static void elections(RaftProperties properties, Tuning tuning) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_MIN_MS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(
+                properties, millis(tuning.longestElectionTimeout().toMillis()));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(ELECTION_MAX_MS));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+        // By default a process that was paused for a minute shuts down.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+    }
+
+    private static void log(RaftProperties properties, DataFolder data, Tuning tuning) {
+        RaftServerConfigKeys.setStorageDir(properties, List.of(data.raft().toFile()));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 8));
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 1);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        // Logging each commit index would double the syncs. The restart rule does not need it.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // A torn record ends the log. The restart rule covers whatever came after it.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // The state machine is asked after every apply, and decides for itself when to save and what to purge.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        // No proposal is ever sent twice.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
+    }
+
+    private static TimeDuration millis(long count) {
+        return TimeDuration.valueOf(count, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,260 @@
+package dev.tollgate.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.transport.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.IOUtils;
+
+/** Real replicas in one process, on real sockets and disks. Replica 0 is the preferred leader. */
+final class TestCell implements AutoCloseable {
+    static final Tuning SMALL = new Tuning(40_000, 1, Duration.ofHours(1), 16_000);
+    static final Tuning PLAIN = new Tuning(32 << 20, 6, Duration.ofHours(1), 16 << 20);
+
+    /** A round trip that leaves out the relays. */
+    static final long DIRECT = -2;
+
+    private final Path root;
+    private final Tuning tuning;
+    private final long delayMs;
+    private final ClusterConfig charter;
+    private final int[] ports;
+    private final Relay[][] relays;
+    private final Map<Integer, Replica> running = new ConcurrentHashMap<>();
+    final Map<Integer, NodeConfig.Security> security = new HashMap<>();
+
+    TestCell(Path root, int size, Tuning tuning, long roundTripMs) throws IOException {
+        this.root = root;
+        this.tuning = tuning;
+        delayMs = roundTripMs / 2;
+        charter = Samples.charter(size);
+        ports = new int[size];
+        relays = new Relay[size][size];
+        for (int replica = 0; replica < size; replica++) {
+            move(replica);
+        }
+    }
+
+    /** Gives a replica a new address. */
+    void move(int replica) throws IOException {
+        ports[replica] = freePort();
+        for (Relay[] from : relays) {
+            IOUtils.cleanup(null, from[replica]);
+            from[replica] = new Relay(ports[replica], delayMs);
+        }
+    }
+
+    /** Below the range from which the system picks, so that no connection takes it while its replica is down. */
+    private static int freePort() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException taken) {
+                Thread.onSpinWait();
+            }
+        }
+    }
+
+    NodeConfig config(int replica) {
+        List<NodeConfig.Peer> peers = IntStream.range(0, ports.length)
+                .filter(other -> other != replica)
+                .mapToObj(other -> new NodeConfig.Peer(
+                        "r" + other,
+                        NodeConfig.Role.REPLICA,
+                        "s" + other,
+                        "eu",
+                        "127.0.0.1:1",
+                        delayMs < 0 ? "127.0.0.1:" + ports[other] : relays[replica][other].address(),
+                        null))
+                .toList();
+        return new NodeConfig(
+                "r" + replica,
+                NodeConfig.Role.REPLICA,
+                "s" + replica,
+                "eu",
+                folder(replica).toString(),
+                new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:" + ports[replica]),
+                charter,
+                peers,
+                security.get(replica));
+    }
+
+    Path folder(int replica) {
+        return root.resolve("r" + replica);
+    }
+
+    Path openSegment(int replica) throws IOException {
+        try (Stream<Path> files =
+                Files.list(DataFolder.existing(folder(replica)).log())) {
+            return files.filter(file -> file.toString().contains("log_inprogress"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    TestCell startAll() throws IOException {
+        start(IntStream.range(0, ports.length).toArray());
+        return this;
+    }
+
+    void start(int... replicas) throws IOException {
+        for (int replica : replicas) {
+            Replica.Network agents =
+                    new HealthySites(echo -> Optional.ofNullable(get(replica)).ifPresent(up -> up.receive(echo)));
+            running.put(replica, Replica.start(config(replica), FirstCopy.POLICY, agents, tuning));
+        }
+    }
+
+    /** Side by side, since Ratis takes seconds to close. */
+    void stop(int... replicas) {
+        IntStream.of(replicas)
+                .mapToObj(running::remove)
+                .map(replica -> CompletableFuture.runAsync(replica::close, task -> new Thread(task).start()))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    void empty(int replica) throws IOException {
+        FileUtils.deleteFully(folder(replica));
+    }
+
+    Replica get(int replica) {
+        return running.get(replica);
+    }
+
+    void setCut(int replica, boolean cut) {
+        for (int other = 0; other < ports.length; other++) {
+            relays[replica][other].setCut(cut);
+            relays[other][replica].setCut(cut);
+        }
+    }
+
+    /** Cuts only the connections that the replica itself opens. */
+    void setMute(int replica, boolean mute) {
+        Arrays.stream(relays[replica]).forEach(relay -> relay.setCut(mute));
+    }
+
+    Answer ask(int replica, Request request) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        Optional.ofNullable(get(replica))
+                .ifPresentOrElse(
+                        up -> up.request(request, answer::complete),
+                        () -> answer.complete(new Answer.Unavailable("stopped")));
+        return answer.orTimeout(30, TimeUnit.SECONDS).join();
+    }
+
+    /** The replica that can commit, if there is one now. */
+    Optional<Integer> findLeader() {
+        return running.keySet().stream()
+                .filter(replica -> ask(replica, new Request.Sync()) instanceof Answer.Synced)
+                .findFirst();
+    }
+
+    int leader() {
+        return await(this::findLeader);
+    }
+
+    /** Retries as a client would. */
+    Answer ask(Request request) {
+        return await(() -> running.keySet().stream()
+                .map(replica -> ask(replica, request))
+                .filter(answer -> !(answer instanceof Answer.Unavailable))
+                .findFirst());
+    }
+
+    /** Admits PREFIX0, PREFIX1... and returns the decisions. */
+    List<Decision> admit(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> ask(new Request.Submit(Samples.query(prefix + number), 10_000)))
+                .map(answer -> ((Answer.Recorded) answer).record().decision())
+                .peek(decision -> assertThat(decision).isInstanceOf(Decision.Admission.class))
+                .toList();
+    }
+
+    void assertKeeps(List<Decision> decisions) {
+        for (Decision decision : decisions) {
+            assertThat(ask(new Request.Get(decision.id())))
+                    .isInstanceOfSatisfying(
+                            Answer.Recorded.class,
+                            found -> assertThat(found.record().decision()).isEqualTo(decision));
+        }
+    }
+
+    /** Waits until every running replica has caught up and has the leader's history. */
+    void awaitAgreement() {
+        long seq = ((Answer.Synced) ask(new Request.Sync())).seq();
+        for (Replica replica : running.values()) {
+            awaitTrue(() -> replica.obstacle() == null && history(replica).size() >= seq);
+        }
+        assertThat(running.values().stream()
+                        .map(TestCell::history)
+                        .map(events -> events.subList(0, (int) seq))
+                        .distinct())
+                .hasSize(1);
+    }
+
+    private static List<Event> history(Replica replica) {
+        try {
+            return replica.events(0, 1_000_000);
+        } catch (IllegalStateException installing) {
+            return List.of();
+        }
+    }
+
+    /** Long enough for several elections. */
+    void assertNobodyLeads() {
+        for (int look = 0; look < 50; look++) {
+            assertThat(findLeader()).isEmpty();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(120));
+        }
+    }
+
+    static void awaitTrue(BooleanSupplier condition) {
+        await(() -> Optional.of(true).filter(met -> condition.getAsBoolean()));
+    }
+
+    static <T> T await(Supplier<Optional<T>> attempt) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        for (Optional<T> result; System.nanoTime() < deadline; LockSupport.parkNanos(20_000_000)) {
+            result = attempt.get();
+            if (result.isPresent()) {
+                return result.get();
+            }
+        }
+        throw new AssertionError("It did not happen within a minute.");
+    }
+
+    @Override
+    public void close() {
+        stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+        Arrays.stream(relays).forEach(from -> IOUtils.cleanup(null, from));
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tollgate.server;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Event;
+import dev.tollgate.placement.Policy;
+import dev.tollgate.replica.Replica;
+import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.transport.NodeConfig;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The real replica, with its log on disk, as a node uses it. */
+public final class DurableReplica implements LocalReplica {
+    private final Replica replica;
+
+    private DurableReplica(Replica replica) {
+        this.replica = replica;
+    }
+
+    public static Node.ReplicaStarter deciding(Policy policy) {
+        return (config, switchboard) -> new DurableReplica(Replica.start(config, policy, new Through(switchboard)));
+    }
+
+    @Override
+    public void request(Request request, Consumer<Answer> reply) {
+        replica.request(request, reply);
+    }
+
+    @Override
+    public void receive(Message message) {
+        replica.receive(message);
+    }
+
+    @Override
+    public @Nullable String leader() {
+        return replica.leader();
+    }
+
+    @Override
+    public @Nullable String obstacle() {
+        return replica.obstacle();
+    }
+
+    @Override
+    public List<Event> events(long after, int limit) {
+        return replica.events(after, limit);
+    }
+
+    @Override
+    public void readdress(NodeConfig config) {
+        replica.readdress(config);
+    }
+
+    @Override
+    public CompletableFuture<Void> stopped() {
+        return replica.stopped();
+    }
+
+    @Override
+    public void close() {
+        replica.close();
+    }
+
+    private record Through(Switchboard switchboard) implements Replica.Network {
+        @Override
+        public void sendToCell(int cell, Message.Gossip news) {
+            switchboard.sendToCell(cell, news);
+        }
+
+        @Override
+        public void sendToSite(String site, Message.Probe probe) {
+            switchboard.sendToSite(site, probe);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package dev.tollgate.server;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.server.http.Front;
+import dev.tollgate.server.http.Gate;
+import dev.tollgate.server.http.Metrics;
+import dev.tollgate.server.http.WarmUp;
+import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Peers;
+import dev.tollgate.transport.Tls;
+import dev.tollgate.transport.Tokens;
+import dev.tollgate.transport.Watched;
+import dev.tollgate.worker.SiteHealth;
+import io.vertx.core.Future;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running replica or agent, put together from its configuration file. */
+public final class Node implements AutoCloseable {
+    /** Starts the replica of a node that has that role. */
+    public interface ReplicaStarter {
+        LocalReplica start(NodeConfig config, Switchboard network) throws IOException;
+    }
+
+    private static final long LAST_ANSWERS_MS = 500;
+    private static final long TOPOLOGY_REFRESH_MS = 5000;
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final Deque<Runnable> stopSteps = new ArrayDeque<>();
+    private final List<BooleanSupplier> staleFiles = new ArrayList<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    private Node() {}
+
+    /** Returns once it listens. {@code /health} says when it is ready. */
+    public static Node start(Path configFile, ReplicaStarter replicas) throws IOException {
+        Node node = new Node();
+        try {
+            node.assemble(node.keep(ConfigFile.watch(configFile)), replicas);
+            return node;
+        } catch (IOException | RuntimeException fault) {
+            node.close();
+            throw fault;
+        }
+    }
+
+    /** Completes once the node is closed, or with the cause if its replica cannot go on. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!stopSteps.isEmpty()) {
+            stopSteps.pop().run();
+        }
+        stopped.complete(null);
+    }
+
+    private void assemble(Watched<NodeConfig> file, ReplicaStarter replicas) throws IOException {
+        NodeConfig config = file.get();
+        NodeConfig.Security security = config.security();
+        Tls tls = security == null ? null : tls(security);
+        Gate gate = gate(security);
+        EventLoops loops = new EventLoops();
+        stopSteps.push(loops::close);
+        Switchboard switchboard = new Switchboard(loops, config, tls);
+        Cluster cluster = new Cluster(switchboard, config.founding(), siteServed(config));
+        switchboard.start();
+        SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
+        LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
+        if (replica != null) {
+            new Standby(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
+        }
+        file.follow(changed -> {
+            switchboard.usePeers(new Peers(changed));
+            if (replica != null) {
+                replica.readdress(changed);
+            }
+            if (health != null) {
+                health.follow(changed);
+            }
+        });
+        Metrics metrics = new Metrics(() -> CellFigures.gather(cluster, replica));
+        addGauges(metrics, config, switchboard, replica, tls);
+        Front front = new Front(config, cluster, replica, gate, metrics);
+        front.listen(loops, Address.parse(config.listen().http()), tls);
+        stopSteps.push(() -> {
+            LOG.info("{} is stopping", config.name());
+            Future<?> drained = front.drain();
+            loops.vertx().setTimer(LAST_ANSWERS_MS, timer -> switchboard.abandonCalls());
+            drained.otherwiseEmpty().await();
+        });
+        loops.vertx().executeBlocking(Executors.callable(WarmUp::run));
+        LOG.info(
+                "{} listens at {}://{}",
+                config.name(),
+                tls == null ? "http" : "https",
+                config.listen().http());
+    }
+
+    /** What each worker stands for follows from the site's servers, so an agent with workers keeps its topology fresh. */
+    private static SiteHealth watchWorkers(NodeConfig config, Cluster cluster, EventLoops loops, @Nullable Tls tls) {
+        SiteHealth health = new SiteHealth(loops, tls, () -> {
+            Estate estate = cluster.estate();
+            int site = estate.siteIndex(config.site());
+            return site == Estate.NONE ? null : estate.site(site);
+        });
+        health.follow(config);
+        loops.vertx().setPeriodic(TOPOLOGY_REFRESH_MS, timer -> {
+            if (health.hasWorkers()) {
+                var unused = cluster.syncNearest();
+            }
+        });
+        return health;
+    }
+
+    private @Nullable LocalReplica takeRole(
+            NodeConfig config,
+            Cluster cluster,
+            Switchboard switchboard,
+            ReplicaStarter replicas,
+            @Nullable SiteHealth health)
+            throws IOException {
+        if (health != null) {
+            switchboard.serveAsAgent(health::healthyMillicores);
+            return null;
+        }
+        if (config.role() != NodeConfig.Role.REPLICA || config.cell() == null) {
+            throw new InvalidInputException("role", "is not one that this command runs. Use replica or agent.");
+        }
+        LocalReplica replica = replicas.start(config, switchboard);
+        stopSteps.push(replica::close);
+        var unused = replica.stopped().exceptionally(cause -> {
+            stopped.completeExceptionally(cause);
+            return null;
+        });
+        switchboard.serveAsReplica(cluster.estate().cellIndex(config.cell()), replica);
+        return replica;
+    }
+
+    /** A replica may stand at a site of another cell, but its readiness is that of its own. */
+    private static String siteServed(NodeConfig config) {
+        return config.founding().cells().stream()
+                .filter(cell -> cell.name().equals(config.cell()))
+                .map(cell -> cell.sites().get(0))
+                .findFirst()
+                .orElse(config.site());
+    }
+
+    private Tls tls(NodeConfig.Security security) throws IOException {
+        Tls tls = new Tls(security);
+        stopSteps.push(tls::close);
+        staleFiles.add(tls::stale);
+        return tls;
+    }
+
+    private Gate gate(NodeConfig.@Nullable Security security) throws IOException {
+        Gate gate = new Gate(security != null);
+        if (security != null) {
+            Path file = Path.of(security.tokens());
+            keep(new Watched<>(List.of(file), () -> Tokens.read(file))).follow(gate::useTokens);
+        }
+        return gate;
+    }
+
+    private <T> Watched<T> keep(Watched<T> watched) {
+        stopSteps.push(watched::close);
+        staleFiles.add(watched::stale);
+        return watched;
+    }
+
+    private void addGauges(
+            Metrics metrics,
+            NodeConfig config,
+            Switchboard switchboard,
+            @Nullable LocalReplica replica,
+            @Nullable Tls tls) {
+        Runtime jvm = Runtime.getRuntime();
+        metrics.gauge("heap_used_bytes", "Heap in use, garbage included", () -> jvm.totalMemory() - jvm.freeMemory());
+        metrics.gauge("heap_limit_bytes", "The most heap that the process may use", jvm::maxMemory);
+        metrics.gauge("open_calls", "Requests that wait for a leader's answer", switchboard::openCalls);
+        metrics.gauge("mesh_connections", "Sound connections that this node dialled", switchboard::provenConnections);
+        metrics.gauge(
+                "refused_files",
+                "Configuration, token or certificate changes that could not be taken up",
+                () -> staleFiles.stream().filter(BooleanSupplier::getAsBoolean).count());
+        if (replica != null) {
+            metrics.gauge(
+                    "replica_leads", "1 at a cell's leader", () -> config.name().equals(replica.leader()) ? 1 : 0);
+            metrics.gauge("replica_caught_up", "1 once it may vote", () -> replica.obstacle() == null ? 1 : 0);
+        }
+        if (tls != null) {
+            metrics.gauge(
+                    "certificate_expiry_seconds",
+                    "In Unix time",
+                    () -> tls.expiry().getEpochSecond());
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tollgate.server.http;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Cell;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
+import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.Deadline;
+import dev.tollgate.server.routing.Envelope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reading the estate's capacity, history and topology, and changing it. */
+final class EstateEndpoints {
+    private final Cluster cluster;
+
+    EstateEndpoints(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    List<Endpoint> endpoints() {
+        return List.of(
+                new Endpoint("GET", "/v1/capacity", Gate.Access.ANY_TOKEN, 0, this::capacity),
+                new Endpoint("GET", "/v1/events", Gate.Access.EVENTS, 0, this::events),
+                new Endpoint("GET", "/v1/topology", Gate.Access.ANY_TOKEN, 0, this::topology),
+                new Endpoint("PUT", "/v1/topology", Gate.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend),
+                new Endpoint("POST", "/v1/cells/{name}/fence", Gate.Access.ADMIN, Limits.QUERY_BYTES, this::fence));
+    }
+
+    private void capacity(Exchange exchange) {
+        exchange.respondWith(cluster.capacity(), Response::ok);
+    }
+
+    private void events(Exchange exchange) {
+        String named = exchange.text("cell");
+        int cell = named == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(named);
+        long limit = exchange.count("limit", Limits.DEFAULT_PAGE_EVENTS);
+        if (limit == 0) {
+            throw new InvalidInputException("limit", "is 0, which would look like the end. Give 1 or more.");
+        }
+        var range = new Envelope.EventRange(exchange.count("after", 0), (int) Math.min(limit, Limits.PAGE_EVENTS));
+        cluster.readEvents(
+                cell,
+                range,
+                exchange.deadline(),
+                reply -> exchange.respond(
+                        reply.page() == null
+                                ? Response.of(reply.answer())
+                                : Response.ok(new Response.Raw(Front.JSON, reply.page()))));
+    }
+
+    private void topology(Exchange exchange) {
+        var refreshed = cluster.latestCharter().thenCombine(cluster.syncNearest(), (first, nearest) -> first);
+        exchange.respondWith(refreshed, first -> {
+            boolean latest = first instanceof Answer.Synced;
+            return Response.ok(TopologyView.of(cluster.estate().charter(), latest, cluster.fencedCells()));
+        });
+    }
+
+    private void amend(Exchange exchange) {
+        Topology edited = Documents.parse(exchange.body(), Topology.class);
+        long base = exchange.count("base_version", -1);
+        Deadline deadline = exchange.deadline();
+        exchange.respondWith(
+                cluster.askFirstCell(new Request.Sync(), "", deadline)
+                        .thenCompose(before -> amend(before, edited, base, deadline)),
+                response -> response);
+    }
+
+    /** Putting the topology that is already in force changes nothing, so a repeat after a lost answer is harmless. */
+    private CompletableFuture<Response> amend(Answer before, Topology edited, long base, Deadline deadline) {
+        if (!(before instanceof Answer.Synced synced)) {
+            return CompletableFuture.completedFuture(Response.of(before));
+        }
+        ClusterConfig charter = synced.charter();
+        if (charter.amend(edited).topology().equals(charter.topology())) {
+            return CompletableFuture.completedFuture(Response.of(synced));
+        }
+        if (base >= 0 && base != charter.version()) {
+            throw new Refusal(
+                    409,
+                    "base_version",
+                    "is " + base + ", but version " + charter.version() + " is in force. Read it, and edit that.");
+        }
+        return cluster.askFirstCell(new Request.Amend(edited, charter.version()), "", deadline)
+                .thenCompose(answer -> answer instanceof Answer.Invalid
+                        ? explain(answer, charter.version(), edited, deadline)
+                        : CompletableFuture.completedFuture(Response.of(answer)));
+    }
+
+    /** The version may have moved on through a rival edit, or through this very one, sent twice across an election. */
+    private CompletableFuture<Response> explain(Answer refusal, long base, Topology edited, Deadline deadline) {
+        return cluster.askFirstCell(new Request.Sync(), "", deadline)
+                .thenCompose(now ->
+                        now instanceof Answer.Synced synced && synced.charter().version() == base
+                                ? CompletableFuture.completedFuture(Response.of(refusal))
+                                : amend(now, edited, base, deadline));
+    }
+
+    private void fence(Exchange exchange) {
+        String name =
+                cluster.estate().cells().get(cellIndex(exchange.variable())).name();
+        exchange.respondWith(cluster.askFirstCell(new Request.Fence(name), name, exchange.deadline()), Response::of);
+    }
+
+    private int cellIndex(@Nullable String name) {
+        Estate estate = cluster.estate();
+        int cell = name == null ? Estate.NONE : estate.cellIndex(name);
+        if (cell == Estate.NONE) {
+            List<String> names = estate.cells().stream().map(Cell::name).toList();
+            throw new InvalidInputException("cell", "names no cell. Use one of: " + String.join(", ", names) + ".");
+        }
+        return cell;
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tollgate.server.http;
+
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.server.routing.Deadline;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that has passed the gate and arrived in full.
+ *
+ * @param variable the variable part of the path
+ */
+record Exchange(
+        Caller caller, String variable, Map<String, List<String>> parameters, byte[] body, RequestContext visit) {
+
+    /** Once, from any thread. */
+    void respond(Response response) {
+        visit.respond(response);
+    }
+
+    <T> void respondWith(CompletableFuture<T> result, Function<T, Response> form) {
+        var unused = result.thenApply(form)
+                .exceptionally(fault -> Front.failure(fault.getCause() == null ? fault : fault.getCause()))
+                .thenAccept(this::respond);
+    }
+
+    @Nullable
+    String text(String name) {
+        List<String> values = parameters.get(name);
+        return values == null ? null : values.get(0);
+    }
+
+    long count(String name, long absent) {
+        String text = text(name);
+        if (text != null && !text.matches("[0-9]{1,18}")) {
+            throw new InvalidInputException(name, "has the wrong form. Give a whole number, 0 or more.");
+        }
+        return text == null ? absent : Long.parseLong(text);
+    }
+
+    Deadline deadline() {
+        String text = text("timeout_s");
+        double seconds;
+        try {
+            seconds = text == null ? Limits.DEFAULT_TIMEOUT_S : Double.parseDouble(text);
+        } catch (NumberFormatException notNumber) {
+            seconds = -1;
+        }
+        if (seconds < 0 || !Double.isFinite(seconds)) {
+            throw new InvalidInputException("timeout_s", "has the wrong form. Give seconds, 0 or more.");
+        }
+        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)));
+    }
+}

@@ -1,0 +1,215 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.transport.Connection;
+import dev.tollgate.transport.Monotonic;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way to one cell's leader. While the leader is unknown, calls are parked and one small question goes to the
+ * replicas, so an election costs the same whatever the traffic. Every request is safe to send twice.
+ */
+final class CellRoute {
+    /** The replicas of the cell. */
+    interface Replicas {
+        List<String> names();
+
+        /** Null for this process, and for a name that the configuration lacks. */
+        @Nullable
+        Connection<Envelope> connectionTo(String name);
+
+        /** False if the envelope was dropped. */
+        boolean send(String name, Envelope envelope);
+    }
+
+    private static final long SEARCH_EVERY_MS = 100;
+
+    /** Asking in good times too keeps a connection open to whichever replica leads next. */
+    private static final long KEEP_IN_TOUCH_MS = 10_000;
+
+    final Throttle throttle = new Throttle();
+
+    private final int cell;
+    private final String cellName;
+    private final Replicas replicas;
+    private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+    private final AtomicLong lastCall = new AtomicLong();
+
+    private volatile @Nullable String leader;
+    private volatile long searchedAtMs = -SEARCH_EVERY_MS;
+
+    /** Random, so that nodes that start together do not all dial at once. */
+    private long inTouchUntilMs =
+            Monotonic.millis() + ThreadLocalRandom.current().nextLong(KEEP_IN_TOUCH_MS);
+
+    CellRoute(int cell, String cellName, @Nullable String likelyLeader, Replicas replicas) {
+        this.cell = cell;
+        this.cellName = cellName;
+        this.replicas = replicas;
+        leader = likelyLeader;
+    }
+
+    void call(Request request, Envelope.@Nullable EventRange events, Deadline deadline, Consumer<Envelope.Reply> done) {
+        Call call = new Call(lastCall.incrementAndGet(), request, events, deadline, done);
+        String target = leader;
+        // Marked before the sweep can see it, or both would send it.
+        call.sentTo = target;
+        calls.put(call.number, call);
+        if (target != null) {
+            send(call, target);
+        }
+    }
+
+    void tell(Message.Gossip news) {
+        String target = leader;
+        Envelope envelope = new Envelope.Tell(news);
+        Connection<Envelope> connection = target == null ? null : replicas.connectionTo(target);
+        // Not merely free of doubt: a dead leader is dialled again and again, and each new attempt looks hopeful.
+        if (connection == null || !connection.proven()) {
+            replicas.names().forEach(name -> replicas.send(name, envelope));
+            search();
+        } else {
+            connection.send(envelope);
+        }
+    }
+
+    void declined(Envelope.Declined declined) {
+        Call call = calls.get(declined.call());
+        if (call != null && declined.by().equals(call.sentTo)) {
+            call.obstacle = declined.why();
+            park(call);
+        }
+    }
+
+    /** Hearsay is taken only when there is nothing better, since a follower is the last to learn of a death. */
+    void hinted(Envelope.Leads hint) {
+        String known = leader;
+        if (hint.leader().equals(known) || (!hint.firsthand() && doubtful(hint.leader()))) {
+            return;
+        }
+        if (hint.firsthand() || known == null) {
+            leader = hint.leader();
+            sweep();
+        } else {
+            search();
+        }
+    }
+
+    int openCalls() {
+        return calls.size();
+    }
+
+    /** Ends the calls whose time is up, and sends again those that were lost or went to a former leader. */
+    synchronized void sweep() {
+        Set<Connection<Envelope>> awaited = new HashSet<>();
+        for (Call call : calls.values()) {
+            Connection<Envelope> via = call.via;
+            if (via != null && via.closed()) {
+                park(call);
+            }
+            String target = leader;
+            if (call.deadline.passed()) {
+                giveUp(call);
+            } else if (target != null && !target.equals(call.sentTo)) {
+                send(call, target);
+            } else if (via != null) {
+                awaited.add(via);
+            }
+        }
+        awaited.forEach(Connection::keepWatching);
+        if (!calls.isEmpty() && (leader == null || awaited.stream().anyMatch(Connection::doubtful))) {
+            search();
+        } else if (Monotonic.millis() >= inTouchUntilMs) {
+            inTouchUntilMs = Monotonic.millis() + KEEP_IN_TOUCH_MS;
+            search();
+        }
+    }
+
+    /** Answers every open call, when the node stops. */
+    void abandon() {
+        calls.values().forEach(call -> {
+            call.obstacle = "This node is stopping.";
+            giveUp(call);
+        });
+    }
+
+    private void send(Call call, String target) {
+        call.sentTo = target;
+        call.via = replicas.connectionTo(target);
+        Request request = call.request instanceof Request.Submit submit
+                ? new Request.Submit(submit.query(), call.deadline.remainingMs())
+                : call.request;
+        if (!replicas.send(target, new Envelope.Ask(cell, call.number, request, call.events))) {
+            park(call);
+        }
+    }
+
+    private void park(Call call) {
+        String failed = call.sentTo;
+        call.via = null;
+        if (failed != null && failed.equals(leader)) {
+            leader = null;
+        }
+        call.sentTo = null;
+    }
+
+    private void giveUp(Call call) {
+        String why = "The cell " + cellName + " did not answer in time. " + call.obstacle;
+        finish(new Envelope.Reply(cell, call.number, new Answer.Unavailable(why), null));
+    }
+
+    void finish(Envelope.Reply reply) {
+        Call call = calls.remove(reply.call());
+        if (call != null) {
+            call.done.accept(reply);
+        }
+    }
+
+    private void search() {
+        long now = Monotonic.millis();
+        if (now - searchedAtMs >= SEARCH_EVERY_MS) {
+            searchedAtMs = now;
+            replicas.names().forEach(name -> replicas.send(name, new Envelope.WhoLeads()));
+        }
+    }
+
+    private boolean doubtful(String replica) {
+        Connection<Envelope> connection = replicas.connectionTo(replica);
+        return connection != null && connection.doubtful();
+    }
+
+    /** A request that has no answer yet. It is parked while {@code sentTo} is null. */
+    private static final class Call {
+        final long number;
+        final Request request;
+        final Envelope.@Nullable EventRange events;
+        final Deadline deadline;
+        final Consumer<Envelope.Reply> done;
+        volatile @Nullable String sentTo;
+        volatile @Nullable Connection<Envelope> via;
+        volatile String obstacle = "Its leader is unknown, unreachable or slow.";
+
+        Call(
+                long number,
+                Request request,
+                Envelope.@Nullable EventRange events,
+                Deadline deadline,
+                Consumer<Envelope.Reply> done) {
+            this.number = number;
+            this.request = request;
+            this.events = events;
+            this.deadline = deadline;
+            this.done = done;
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Event;
+import dev.tollgate.transport.NodeConfig;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the server needs of the replica in this process. Any thread may call it, and only {@link #events} blocks. */
+public interface LocalReplica extends AutoCloseable {
+    /** Answers exactly once, and with {@link Answer.Unavailable} if this replica does not lead. */
+    void request(Request request, Consumer<Answer> reply);
+
+    void receive(Message message);
+
+    @Nullable
+    String leader();
+
+    /** Why it neither votes nor answers, or null once it has caught up. */
+    @Nullable
+    String obstacle();
+
+    List<Event> events(long after, int limit);
+
+    void readdress(NodeConfig config);
+
+    /** Completes when it has stopped: with the cause, unless it was closed. */
+    CompletableFuture<Void> stopped();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,99 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.Event;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves what any node, this one too, brings to the replica in this process. */
+final class ReplicaDesk {
+    private static final int FULL_PAGE_BYTES = 4 << 20;
+    private static final int MAX_PAGE_READS = 64;
+
+    private final Vertx vertx;
+    private final String name;
+    private final int cell;
+    private final LocalReplica replica;
+    private final Semaphore pageReads = new Semaphore(MAX_PAGE_READS);
+
+    ReplicaDesk(Vertx vertx, String name, int cell, LocalReplica replica) {
+        this.vertx = vertx;
+        this.name = name;
+        this.cell = cell;
+        this.replica = replica;
+    }
+
+    void receive(Envelope envelope, Consumer<Envelope> back) {
+        if (envelope instanceof Envelope.Ask ask) {
+            serve(ask, back);
+        } else if (envelope instanceof Envelope.Tell tell) {
+            replica.receive(tell.message());
+            if (tell.message() instanceof Message.Gossip) {
+                correct(back);
+            }
+        } else if (name.equals(replica.leader())) {
+            back.accept(new Envelope.Leads(cell, name, true));
+        }
+    }
+
+    private void serve(Envelope.Ask ask, Consumer<Envelope> back) {
+        if (ask.cell() != cell) {
+            back.accept(new Envelope.Declined(ask.cell(), ask.call(), name, name + " is a replica of another cell."));
+            return;
+        }
+        replica.request(ask.request(), answer -> {
+            if (answer instanceof Answer.Unavailable unavailable) {
+                back.accept(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
+                correct(back);
+            } else if (ask.events() != null && answer instanceof Answer.Synced) {
+                readPage(ask, ask.events(), answer, back);
+            } else {
+                back.accept(reply(ask, answer, null));
+            }
+        });
+    }
+
+    /** Tells a node that has taken this replica for the leader, if that was wrong. */
+    private void correct(Consumer<Envelope> back) {
+        String leader = replica.leader();
+        if (leader != null && !leader.equals(name)) {
+            back.accept(new Envelope.Leads(cell, leader, false));
+        }
+    }
+
+    private void readPage(Envelope.Ask ask, Envelope.EventRange range, Answer synced, Consumer<Envelope> back) {
+        if (!pageReads.tryAcquire()) {
+            back.accept(reply(ask, new Answer.Overloaded(MAX_PAGE_READS + " pages of events are being read."), null));
+            return;
+        }
+        vertx.executeBlocking(() -> page(range), false).onComplete(read -> {
+            pageReads.release();
+            back.accept(
+                    read.succeeded()
+                            ? reply(ask, synced, read.result())
+                            : reply(ask, new Answer.Unavailable("The history cannot be read: " + read.cause()), null));
+        });
+    }
+
+    private byte[] page(Envelope.EventRange range) {
+        Buffer page = Buffer.buffer("{\"events\":[");
+        String separator = "";
+        for (Event event : replica.events(range.after(), range.limit())) {
+            page.appendString(separator).appendBytes(Json.bytes(event));
+            separator = ",";
+            if (page.length() >= FULL_PAGE_BYTES) {
+                break;
+            }
+        }
+        return page.appendString("]}").getBytes();
+    }
+
+    private static Envelope.Reply reply(Envelope.Ask ask, Answer answer, byte @Nullable [] page) {
+        return new Envelope.Reply(ask.cell(), ask.call(), answer, page);
+    }
+}

@@ -1,0 +1,192 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.admission.Agent;
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Cell;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.Connection;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Peers;
+import dev.tollgate.transport.Tls;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Joins this process's agent or replica, and its clients' requests, to the mesh. Any thread may call it. */
+public final class Switchboard implements Agent.Network {
+    private static final long SWEEP_MS = 50;
+
+    private final EventLoops loops;
+    private final NodeConfig config;
+    private final Mesh<Envelope> mesh;
+    private final List<CellRoute> routes = new ArrayList<>();
+
+    private volatile Peers peers;
+    private volatile @Nullable ReplicaDesk desk;
+    private volatile Consumer<Message> agent = message -> {};
+
+    public Switchboard(EventLoops loops, NodeConfig config, @Nullable Tls tls) {
+        this.loops = loops;
+        this.config = config;
+        peers = new Peers(config);
+        mesh = new Mesh<>(loops, tls, Envelope.class, (envelope, from) -> receive(envelope, from::send));
+        for (Cell cell : config.founding().cells()) {
+            routes.add(new CellRoute(routes.size(), cell.name(), likelyLeader(cell), new ReplicasOf(cell.name())));
+        }
+    }
+
+    public void start() throws IOException {
+        mesh.listen(Address.parse(config.listen().mesh()));
+        loops.next()
+                .runOnContext(
+                        ignored -> loops.vertx().setPeriodic(SWEEP_MS, timer -> routes.forEach(CellRoute::sweep)));
+    }
+
+    /** Makes this process answer the probes for its site, with the healthy millicores of that moment, if known. */
+    public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
+        Agent siteAgent = new Agent(config.site(), this);
+        agent = message -> healthyMillicores.get().ifPresent(healthy -> siteAgent.receive(message, healthy));
+    }
+
+    public void serveAsReplica(int cell, LocalReplica replica) {
+        desk = new ReplicaDesk(loops.vertx(), config.name(), cell, replica);
+    }
+
+    public void usePeers(Peers changed) {
+        peers = changed;
+    }
+
+    /** Answers exactly once, on any thread, by the deadline. */
+    public void ask(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
+        CellRoute route = routes.get(cell);
+        long nowMs = Monotonic.millis();
+        // A query that may wait stays open for long, which says nothing about the cell's speed.
+        if (!(request instanceof Request.Submit submit && submit.query().maxWaitS() == 0)) {
+            route.call(request, null, deadline, reply -> done.accept(reply.answer()));
+        } else if (route.throttle.enter(nowMs)) {
+            route.call(request, null, deadline, reply -> {
+                route.throttle.leave(reply.answer(), nowMs, Monotonic.millis());
+                done.accept(reply.answer());
+            });
+        } else {
+            done.accept(Leader.OVERLOADED);
+        }
+    }
+
+    /** The page holds every event in the range that was committed before this call. */
+    public void readEvents(int cell, Envelope.EventRange range, Deadline deadline, Consumer<Envelope.Reply> done) {
+        routes.get(cell).call(new Request.Sync(), range, deadline, done);
+    }
+
+    public void sendToCell(int cell, Message.Gossip news) {
+        routes.get(cell).tell(news);
+    }
+
+    public void sendToSite(String site, Message.Probe probe) {
+        mesh.sendToAny(peers.agentsAt(site), new Envelope.Tell(probe));
+    }
+
+    @Override
+    public void sendToNode(String node, Message.Echo echo) {
+        NodeConfig.Peer peer = peers.named(node);
+        if (peer != null) {
+            mesh.expressTo(peer.mesh()).send(new Envelope.Tell(echo));
+        }
+    }
+
+    @Override
+    public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
+        mesh.sendToAny(peers.agentsOverLinkTo(neighbour), new Envelope.Tell(crossing));
+    }
+
+    public long openCalls() {
+        return routes.stream().mapToLong(CellRoute::openCalls).sum();
+    }
+
+    public long provenConnections() {
+        return mesh.provenCount();
+    }
+
+    /** Answers every open request as unavailable. */
+    public void abandonCalls() {
+        routes.forEach(CellRoute::abandon);
+    }
+
+    private void receive(Envelope envelope, Consumer<Envelope> back) {
+        ReplicaDesk replica = desk;
+        if (envelope instanceof Envelope.Reply reply) {
+            routes.get(reply.cell()).finish(reply);
+        } else if (envelope instanceof Envelope.Declined declined) {
+            routes.get(declined.cell()).declined(declined);
+        } else if (envelope instanceof Envelope.Leads hint) {
+            routes.get(hint.cell()).hinted(hint);
+        } else if (replica != null) {
+            replica.receive(envelope, back);
+        } else if (envelope instanceof Envelope.Tell tell) {
+            agent.accept(tell.message());
+        } else if (envelope instanceof Envelope.Ask ask) {
+            back.accept(new Envelope.Declined(ask.cell(), ask.call(), config.name(), "Its replicas are starting."));
+        }
+    }
+
+    private boolean send(String node, Envelope envelope) {
+        if (node.equals(config.name())) {
+            receive(envelope, answer -> receive(answer, unheard -> {}));
+            return true;
+        }
+        Connection<Envelope> connection = connectionTo(node);
+        return connection != null && connection.send(envelope);
+    }
+
+    private @Nullable Connection<Envelope> connectionTo(String node) {
+        NodeConfig.Peer peer = peers.named(node);
+        return peer == null ? null : mesh.to(peer.mesh());
+    }
+
+    private @Nullable String likelyLeader(Cell cell) {
+        return peers.replicasOf(cell.name()).stream()
+                .filter(peer -> cell.replicaSites().indexOf(peer.site()) == 0)
+                .map(NodeConfig.Peer::name)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Follows the configuration as it changes. */
+    private final class ReplicasOf implements CellRoute.Replicas {
+        private final String cell;
+
+        ReplicasOf(String cell) {
+            this.cell = cell;
+        }
+
+        @Override
+        public List<String> names() {
+            boolean member = config.role() == NodeConfig.Role.REPLICA && cell.equals(config.cell());
+            return Stream.concat(
+                            member ? Stream.of(config.name()) : Stream.empty(),
+                            peers.replicasOf(cell).stream().map(NodeConfig.Peer::name))
+                    .toList();
+        }
+
+        @Override
+        public @Nullable Connection<Envelope> connectionTo(String name) {
+            return Switchboard.this.connectionTo(name);
+        }
+
+        @Override
+        public boolean send(String name, Envelope envelope) {
+            return Switchboard.this.send(name, envelope);
+        }
+    }
+}

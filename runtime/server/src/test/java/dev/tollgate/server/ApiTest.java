@@ -1,0 +1,215 @@
+package dev.tollgate.server;
+
+import static dev.tollgate.server.Calls.op;
+import static dev.tollgate.server.Calls.query;
+import static dev.tollgate.server.Nodes.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tollgate.formats.Json;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.server.Calls.Reply;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The public interface, on two real cells of one replica each. */
+@Timeout(60)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ApiTest {
+    private static Nodes nodes;
+    private static Calls fra;
+    private static Calls iad;
+    private static Calls eu;
+
+    @BeforeAll
+    @Timeout(90)
+    static void start(@TempDir Path folder) throws Exception {
+        nodes = new Nodes(folder).agent("fra", "fra").agent("iad", "iad");
+        nodes.replica("eu", "fra", "eu").replica("us", "iad", "us");
+        nodes.start(DurableReplica.deciding(Policies.named(Policies.DEFAULT)), "fra", "iad", "eu", "us");
+        fra = new Calls(nodes.url("fra"));
+        iad = new Calls(nodes.url("iad"));
+        eu = new Calls(nodes.url("eu"));
+        await(() -> fra.get("/health").status() == 200 && iad.get("/health").status() == 200);
+    }
+
+    @AfterAll
+    static void stop() {
+        nodes.close();
+    }
+
+    @Test
+    void aQueryLivesItsLifeAtAnyNode() {
+        String path = "/v1/queries/life+1@fra";
+        assertThat(iad.get(path).status()).isEqualTo(404);
+        Reply admitted = iad.put(path, query(""));
+        assertThat(admitted.at("/decision")).isEqualTo("admit");
+        assertThat(admitted.at("/id")).isEqualTo("life+1@fra");
+        assertThat(eu.put("/v1/queries/life%2B1%40fra", query("life+1@fra"))
+                        .json()
+                        .get("placement"))
+                .isEqualTo(admitted.json().get("placement"));
+        Reply conflict = fra.put(path, query("").replace("60", "61"));
+        assertThat(conflict.status()).isEqualTo(409);
+        assertThat(conflict.at("/decision")).isEqualTo("admit");
+        assertThat(fra.post(path + "/renew", "").at("/lease/state")).isEqualTo("held");
+        assertThat(fra.post(path + "/complete", "{\"actual\": {\"gb\": 2}}").at("/may_run"))
+                .isEqualTo("false");
+        assertThat(fra.post(path + "/complete", "").status()).isEqualTo(200);
+        assertThat(iad.post(path + "/cancel", "").at("/lease/state")).isEqualTo("completed");
+        assertThat(iad.post(path + "/renew", "").status()).isEqualTo(409);
+    }
+
+    @Test
+    void aQueryThatWaitsIsPendingUntilItIsCancelled() {
+        String large = query("")
+                .replace("4}", "70}")
+                .replace("60,", "60, \"compute_sites\": [\"fra\"], \"max_wait_s\": 99, \"value\": 1e9,");
+        assertThat(fra.put("/v1/queries/first@fra", large).at("/decision")).isEqualTo("admit");
+        assertThat(fra.put("/v1/queries/second@fra?timeout_s=0.2", large).status())
+                .isEqualTo(202);
+        assertThat(iad.get("/v1/queries/second@fra").at("/decision")).isEqualTo("pending");
+        assertThat(iad.post("/v1/queries/second@fra/cancel", "").at("/reason")).isEqualTo("cancelled");
+        fra.post("/v1/queries/first@fra/complete", "");
+    }
+
+    @Test
+    void aQueryAtTheLimitOfSizeIsStoredAndReadBack() {
+        String large = IntStream.range(0, 256)
+                .mapToObj(number -> """
+                        {"name": "%d%s", "group": "%s", "sites": ["fra"], "gb": 0, "cores": 0.01}""".formatted(number, "语".repeat(1000), "é".repeat(500)))
+                .collect(Collectors.joining(",", "{\"duration_s\": 1, \"inputs\": [", "]}"));
+        assertThat(fra.put("/v1/queries/large@iad", large).at("/decision")).isEqualTo("admit");
+        assertThat(fra.post("/v1/queries/large@iad/complete", "").status()).isEqualTo(200);
+        assertThat(fra.put("/v1/queries/large@iad", large).at("/lease/state")).isEqualTo("completed");
+        assertThat(fra.get("/v1/events?cell=us").text()).contains("255语语");
+    }
+
+    @Test
+    void badInputNamesItsFieldAndIsNotRecorded() {
+        String path = "/v1/queries/bad";
+        assertThat(fra.put(path, query("other")).at("/field")).isEqualTo("id");
+        assertThat(fra.put(path, query("").replace("cores", "cpus")).at("/field"))
+                .isEqualTo("inputs[0].cpus");
+        assertThat(fra.put(path, query("").replace("fra", "xyz")).at("/field")).isEqualTo("inputs[0].sites");
+        assertThat(fra.put(path + "@xyz", query("")).at("/detail")).contains("unknown site 'xyz'");
+        assertThat(fra.put(path + "?timeout_s=NaN", query("")).at("/field")).isEqualTo("timeout_s");
+        assertThat(fra.post(path + "/complete", "{\"actual\": {\"gb\": -1}}").at("/field"))
+                .isEqualTo("actual.gb");
+        for (String body : List.of("", "null", "[]", "7", "{", query("") + "{}", "{\"id\": NaN}", "[".repeat(9999))) {
+            Reply reply = fra.put(path, body);
+            assertThat(reply.status()).as(body).isEqualTo(400);
+            assertThat(reply.text()).doesNotContain("dev.tollgate", "Feature");
+        }
+        assertThat(fra.get("/v1/queries/a%20b").status()).isEqualTo(400);
+        assertThat(fra.post(path, "").header("Allow")).isEqualTo("PUT, GET");
+        assertThat(fra.get("/v1/events?cell=xx").at("/detail")).contains("eu, us");
+        assertThat(fra.get(path).status()).isEqualTo(404);
+    }
+
+    @Test
+    void inABatchEachOpStandsAloneAndAnIdKeepsItsOrder() {
+        Reply reply = iad.batch(
+                op("get", "b1"),
+                op("submit", "b1"),
+                "7",
+                "{\"op\": \"get\", \"id\": \"x\", \"id\": \"y\"}",
+                op("explode", "b1"),
+                op("renew", "b1"),
+                op("complete", "b1"),
+                op("renew", "b1"),
+                op("cancel", "b2@iad"),
+                op("submit", "b2@iad"));
+        assertThat(reply.statuses()).containsExactly(404, 200, 400, 400, 400, 200, 200, 409, 200, 200);
+        assertThat(reply.at("/results/9/body/reason")).isEqualTo("cancelled");
+        assertThat(iad.batch().statuses()).isEmpty();
+        assertThat(iad.post("/v1/batch", "{\"op\": []}").status()).isEqualTo(400);
+    }
+
+    @Test
+    void theHistoryHoldsWhatWasAnsweredAndAQuoteLeavesNoTrace() {
+        long before = fra.get("/v1/capacity").json().at("/cells/0/seq").asLong();
+        assertThat(iad.post("/v1/quote", query("quoted@fra")).at("/decision")).isEqualTo("admit");
+        assertThat(iad.post("/v1/quote", query("")).at("/decision")).isEqualTo("admit");
+        iad.batch(op("submit", "told@fra"), op("complete", "told@fra"));
+        String page = iad.get("/v1/events?cell=eu&after=" + before).text();
+        assertThat(page).contains("\"admit\"", "\"release\"", "told@fra").doesNotContain("quoted");
+        assertThat(iad.get("/v1/events?cell=eu&limit=1").json().get("events")).hasSize(1);
+        assertThat(iad.get("/v1/events?cell=eu&after=999999").json().get("events"))
+                .isEmpty();
+    }
+
+    @Test
+    void everyNodeLearnsOfANewSite() throws Exception {
+        String edited = Json.text(Nodes.TOPOLOGY)
+                .replace(
+                        "\"sites\":[",
+                        "\"sites\":[{\"name\":\"ams\",\"region\":\"eu\",\"servers\":1,\"cores_per_server\":8},");
+        assertThat(fra.put("/v1/topology?base_version=7", edited).status()).isEqualTo(409);
+        assertThat(fra.put("/v1/topology?base_version=1", edited).at("/version"))
+                .isEqualTo("2");
+        assertThat(fra.put("/v1/topology?base_version=1", edited).at("/version"))
+                .isEqualTo("2");
+        assertThat(iad.post("/v1/queries/new@ams/cancel", "").at("/reason")).isEqualTo("cancelled");
+        assertThat(eu.get("/v1/topology").at("/topology/sites/2/name")).isEqualTo("ams");
+        assertThat(eu.get("/v1/capacity").json().findValuesAsText("name")).contains("ams");
+        String yaml = "sites: [{name: fra, region: eu, servers: 1, cores_per_server: 1}]";
+        assertThat(fra.put("/v1/topology", yaml).at("/detail")).contains("leaves out 'iad'");
+    }
+
+    @Test
+    void onlyALeaderExportsItsCellsMetrics() {
+        fra.batch(op("submit", "counted"), op("cancel", "counted"));
+        String agent = fra.get("/metrics").text();
+        assertThat(agent)
+                .contains("tollgate_decisions_total{decision=\"admit\"")
+                .doesNotContain("tollgate_cell_");
+        String leader = eu.get("/metrics").text();
+        assertThat(leader).contains("tollgate_resource_capacity{cell=\"eu\",resource=\"fra\"} 100000");
+        assertThat((agent + leader).lines()).allMatch(line -> line.startsWith("#") || line.startsWith("tollgate_"));
+    }
+
+    @Test
+    void thePageComesWithAStrictPolicyAndNoOtherFileIsServed() {
+        assertThat(fra.get("/").header("Content-Security-Policy")).startsWith("default-src 'none'");
+        assertThat(fra.get("/openapi.json").json()).isEqualTo(Contract.served());
+        assertThat(fra.get("/web/..%2Fweb%2Findex.html").status()).isEqualTo(404);
+    }
+
+    @Test
+    void theContractCatchesAFieldOrAStatusThatItLacks() {
+        Reply health = eu.get("/health");
+        for (List<String> gap : List.of(
+                List.of("/components/schemas/Health/properties", "leader"),
+                List.of("/paths/~1health/get/responses", "200"))) {
+            JsonNode document = Contract.served();
+            ((ObjectNode) document.at(gap.get(0))).remove(gap.get(1));
+            assertThatThrownBy(() -> new Contract(document).check("GET", "/health", health))
+                    .isInstanceOf(AssertionError.class);
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void theFirstCellCanBeFencedAndTheRestGoOn() throws Exception {
+        nodes.stop("eu");
+        assertThat(fra.get("/health").status()).isEqualTo(503);
+        assertThat(fra.post("/v1/cells/eu/fence", "").at("/fenced_cells/0")).isEqualTo("eu");
+        await(() -> iad.get("/v1/queries/any@fra?timeout_s=0").status() == 410);
+        assertThat(iad.get("/v1/topology").at("/latest")).isEqualTo("true");
+        assertThat(iad.get("/v1/capacity").at("/cells/0/fenced")).isEqualTo("true");
+        assertThat(fra.get("/health").status()).isEqualTo(200);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.tollgate.server;
+
+import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Cell;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.NodeConfig.Peer;
+import dev.tollgate.transport.NodeConfig.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Nodes in this process, on real sockets, at two sites that each have a cell: fra in eu, and iad in us. */
+final class Nodes implements AutoCloseable {
+    static final Topology TOPOLOGY = new Topology(
+            List.of(new Site("fra", "eu", 10, 10), new Site("iad", "us", 10, 10)),
+            List.of(new Link("fra", "iad", 10, 0.01, 1)));
+
+    private static final List<Cell> CELLS =
+            List.of(new Cell("eu", List.of("fra"), List.of("fra")), new Cell("us", List.of("iad"), List.of("iad")));
+    private static final Set<Integer> TAKEN_PORTS = new HashSet<>();
+
+    private final Path folder;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final Map<String, String> httpAddresses = new HashMap<>();
+    private final Map<String, NodeConfig.Security> securities = new HashMap<>();
+    private final Map<String, Node> running = new HashMap<>();
+
+    Nodes(Path folder) {
+        this.folder = folder;
+    }
+
+    Nodes agent(String name, String site) {
+        String mesh = freeAddress();
+        return declare(new Peer(name, Role.AGENT, site, null, mesh, null, mesh));
+    }
+
+    Nodes replica(String name, String site, String cell) {
+        return declare(new Peer(name, Role.REPLICA, site, cell, freeAddress(), freeAddress(), null));
+    }
+
+    /** Adds or replaces a node in the files that are written from now on. */
+    Nodes declare(Peer peer) {
+        peers.put(peer.name(), peer);
+        httpAddresses.computeIfAbsent(peer.name(), name -> freeAddress());
+        return this;
+    }
+
+    Peer peer(String name) {
+        return peers.get(name);
+    }
+
+    void secure(String name, NodeConfig.Security security) {
+        securities.put(name, security);
+    }
+
+    void start(Node.ReplicaStarter replicas, String... names) throws IOException {
+        for (String name : names) {
+            running.put(name, Node.start(writeConfig(name), replicas));
+        }
+    }
+
+    void stop(String name) {
+        running.remove(name).close();
+    }
+
+    Path writeConfig(String name) throws IOException {
+        Peer self = peers.get(name);
+        Path file = folder.resolve(name + ".json");
+        Documents.write(
+                file,
+                new NodeConfig(
+                        name,
+                        self.role(),
+                        self.site(),
+                        self.cell(),
+                        name,
+                        new NodeConfig.Listen(httpAddresses.get(name), self.mesh(), self.raft()),
+                        ClusterConfig.found(TOPOLOGY, CELLS),
+                        peers.values().stream()
+                                .filter(peer -> !peer.equals(self))
+                                .toList(),
+                        securities.get(name)));
+        return file;
+    }
+
+    String url(String name) {
+        return (securities.containsKey(name) ? "https://" : "http://") + httpAddresses.get(name);
+    }
+
+    @Override
+    public void close() {
+        running.values().parallelStream().forEach(Node::close);
+    }
+
+    /** The test's own time limit ends the wait. */
+    static void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(25);
+        }
+    }
+
+    /** From below the range of outgoing connections, which could otherwise take a port before its node starts. */
+    static synchronized String freeAddress() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(26_000, 32_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                if (TAKEN_PORTS.add(port)) {
+                    return "127.0.0.1:" + socket.getLocalPort();
+                }
+            } catch (IOException inUse) {
+                TAKEN_PORTS.add(port);
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.tollgate.server;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.transport.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A replica that a test steers. While it leads, it admits at once whatever it is not told to hold. */
+final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
+    record Held(Request request, Consumer<Answer> reply) {}
+
+    private static final Placement PLACEMENT = new Placement(
+            List.of(
+                    new Placement.Part(0, 0.75, "fra", List.of("fra"), List.of("fra")),
+                    new Placement.Part(0, 0.25, "iad", List.of("fra", "iad"), List.of("iad"))),
+            new Placement.Reserved(Map.of("fra", 3000L, "iad", 1000L), Map.of("fra>iad", 33_334L)),
+            0.0025);
+
+    final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
+    final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+    final AtomicLong requests = new AtomicLong();
+    volatile Predicate<Request> holds = request -> false;
+    volatile String leader;
+    volatile Switchboard network;
+    private volatile String name;
+
+    ScriptedReplica(String leader) {
+        this.leader = leader;
+    }
+
+    static Answer admission(String id) {
+        return new Answer.Recorded(
+                new QueryRecord(new Decision.Admission(id, PLACEMENT, 0.31, 1), new Lease(Lease.State.HELD, 29.5)));
+    }
+
+    @Override
+    public LocalReplica start(NodeConfig config, Switchboard switchboard) {
+        name = config.name();
+        network = switchboard;
+        return this;
+    }
+
+    @Override
+    public void request(Request request, Consumer<Answer> reply) {
+        requests.incrementAndGet();
+        if (!name.equals(leader)) {
+            reply.accept(new Answer.Unavailable("It does not lead."));
+        } else if (holds.test(request)) {
+            held.add(new Held(request, reply));
+        } else {
+            reply.accept(admission(
+                    request instanceof Request.Submit submit ? submit.query().id() : name));
+        }
+    }
+
+    @Override
+    public void receive(Message message) {
+        messages.add(message);
+    }
+
+    @Override
+    public String leader() {
+        return leader;
+    }
+
+    @Override
+    public String obstacle() {
+        return null;
+    }
+
+    @Override
+    public List<Event> events(long after, int limit) {
+        return List.of();
+    }
+
+    @Override
+    public void readdress(NodeConfig config) {}
+
+    @Override
+    public CompletableFuture<Void> stopped() {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,243 @@
+package dev.tollgate.server;
+
+import static dev.tollgate.server.Calls.op;
+import static dev.tollgate.server.Calls.query;
+import static dev.tollgate.server.Nodes.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.admission.Request;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tokens;
+import dev.tollgate.transport.Tokens.Grant;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class SecurityTest {
+    private static final String READ = "/v1/queries/q@fra?timeout_s=0";
+
+    private final ScriptedReplica leader = new ScriptedReplica("eu");
+    private Nodes nodes;
+    private X509Bundle authority;
+    private Path folder;
+    private Path tokens;
+    private String everyTenant;
+
+    @BeforeEach
+    void declare(@TempDir Path temporary) throws Exception {
+        folder = temporary;
+        nodes = new Nodes(folder).agent("fra", "fra").replica("eu", "fra", "eu");
+        authority = authority("first");
+        tokens = folder.resolve("tokens.json");
+        everyTenant = Tokens.add(tokens, "gateway", Set.of(Grant.QUERIES), "*");
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.close();
+    }
+
+    @Test
+    void aTenantReachesOnlyItsOwnIds() throws Exception {
+        String token = Tokens.add(tokens, "a", Set.of(Grant.QUERIES), "a");
+        Calls tenant = startSecured().with("Authorization", "Bearer " + token);
+        for (String id : List.of("b:q@fra", "ab:q@fra", "a@fra", "q@fra", ":a:q@fra")) {
+            assertThat(tenant.put("/v1/queries/" + id, query("")).status()).isEqualTo(403);
+            assertThat(tenant.post("/v1/quote", query(id)).status()).isEqualTo(403);
+            assertThat(tenant.batch(op("get", id), op("renew", id), op("complete", id), op("cancel", id))
+                            .statuses())
+                    .containsOnly(403);
+        }
+        assertThat(tenant.put("/v1/queries/a:q@fra", query("").replace("60,", "60, \"tenant\": \"b\","))
+                        .at("/field"))
+                .isEqualTo("tenant");
+        assertThat(leader.requests).hasValue(0);
+        leader.holds = request -> true;
+        var reply = tenant.send("PUT", "/v1/queries/a:q@fra", query(""));
+        ScriptedReplica.Held held = leader.held.take();
+        assertThat(((Request.Submit) held.request()).query().tenant()).isEqualTo("a");
+        held.reply().accept(ScriptedReplica.admission("a:q@fra"));
+        assertThat(reply.get().status()).isEqualTo(200);
+    }
+
+    @Test
+    void eachPathNeedsItsGrant() throws Exception {
+        String admin = Tokens.add(tokens, "admin", Set.of(Grant.ADMIN), null);
+        Calls nobody = startSecured();
+        for (String path : List.of(READ, "/v1/capacity", "/v1/topology", "/v1/events?cell=eu", "/metrics")) {
+            assertThat(nobody.get(path).header("WWW-Authenticate")).isEqualTo("Bearer");
+            assertThat(nobody.with("Authorization", "Bearer " + Tokens.hash(admin))
+                            .get(path)
+                            .status())
+                    .isEqualTo(401);
+        }
+        Calls gateway = nobody.with("Authorization", "bearer " + everyTenant);
+        assertThat(gateway.get("/v1/events?cell=eu").status()).isEqualTo(403);
+        assertThat(gateway.put("/v1/topology", "{}").status()).isEqualTo(403);
+        assertThat(gateway.post("/v1/cells/us/fence", "").status()).isEqualTo(403);
+        assertThat(nobody.with("Authorization", "Bearer " + admin).get(READ).status())
+                .isEqualTo(403);
+        assertThat(nobody.with("Authorization", "Bearer " + admin)
+                        .put("/v1/topology", "{}")
+                        .status())
+                .isEqualTo(400);
+        assertThat(nobody.get("/").status()).isEqualTo(200);
+    }
+
+    @Test
+    void tokensAndTheAuthorityAreReplacedWhileTheNodesRun() throws Exception {
+        Calls old = startSecured().with("Authorization", "Bearer " + everyTenant);
+        String token = Tokens.add(tokens, "next", Set.of(Grant.QUERIES), "*");
+        Tokens.revoke(tokens, "gateway");
+        await(() -> old.get(READ).status() == 401);
+        Calls staying = new Calls(old.client(), old.url(), List.of("Authorization", "Bearer " + token));
+        X509Bundle next = authority("second");
+        certify("eu", next, "127.0.0.1", authority, next);
+        certify("fra", next, "127.0.0.1", authority, next);
+        Calls fresh = new Calls(trusting(next), old.url(), staying.headers());
+        await(() -> fresh.send("GET", READ, "")
+                .handle((reply, fault) -> fault == null && reply.status() == 200)
+                .get());
+        nodes.stop("eu");
+        certify("eu", next, "127.0.0.1", next);
+        nodes.start(leader, "eu");
+        assertThat(fresh.get("/v1/queries/q@fra").status()).isEqualTo(200);
+    }
+
+    @Test
+    void aNodeFromAnotherAuthorityOrWithNoCertificateIsNotHeard() throws Exception {
+        X509Bundle other = authority("other");
+        nodes.agent("plain", "fra");
+        certify("eu", authority, "127.0.0.1", authority);
+        certify("fra", other, "127.0.0.1", other, authority);
+        nodes.start(leader, "eu", "fra", "plain");
+        var plain = new Calls(nodes.url("plain")).send("GET", READ, "");
+        Calls foreign = new Calls(trusting(other), nodes.url("fra"), List.of("Authorization", "Bearer " + everyTenant));
+        assertThat(foreign.get(READ).status()).isEqualTo(503);
+        assertThat(plain.get().status()).isEqualTo(503);
+        assertThat(leader.requests).hasValue(0);
+    }
+
+    @Test
+    void aCertificateForAnotherHostIsNotTrusted() throws Exception {
+        certify("eu", authority, "127.0.0.9", authority);
+        certify("fra", authority, "127.0.0.1", authority);
+        nodes.start(leader, "eu", "fra");
+        Calls agent =
+                new Calls(trusting(authority), nodes.url("fra"), List.of("Authorization", "Bearer " + everyTenant));
+        assertThat(agent.get(READ).status()).isEqualTo(503);
+        assertThat(leader.requests).hasValue(0);
+    }
+
+    @Test
+    void aBusyLoopForClientsDoesNotHoldUpTheMesh() throws Exception {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        try (EventLoops loops = new EventLoops()) {
+            List<Context> forClients = loops.listenForClients(
+                    new Address("127.0.0.1", 1), () -> Future.succeededFuture(Vertx.currentContext()));
+            forClients.forEach(loop -> loop.runOnContext(ignored -> release.join()));
+            for (int turn = 0; turn < 8; turn++) {
+                CompletableFuture<Boolean> ran = new CompletableFuture<>();
+                loops.next().runOnContext(ignored -> ran.complete(true));
+                if (!ran.completeOnTimeout(false, 10, TimeUnit.SECONDS).get()) {
+                    release.complete(null);
+                }
+            }
+            assertThat(release.complete(null))
+                    .as("the mesh ran while every client loop was held")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void aKeyThatIsNotTheCertificatesStopsTheStart() throws Exception {
+        certify("fra", authority, "127.0.0.1", authority);
+        Files.writeString(folder.resolve("fra.key"), authority.getPrivateKeyPEM());
+        assertThatThrownBy(() -> nodes.start(leader, "fra")).hasMessageContaining("does not belong");
+    }
+
+    @Test
+    void aForeignPageCannotDriveALoopbackCluster() throws Exception {
+        nodes.start(leader, "eu");
+        Calls node = new Calls(nodes.url("eu"));
+        String cancel = "/v1/queries/q@fra/cancel";
+        for (String origin : List.of("https://example.test", "null", "http://127.0.0.1:1")) {
+            assertThat(node.with("Origin", origin).post(cancel, "").status()).isEqualTo(403);
+        }
+        assertThat(node.with("Sec-Fetch-Site", "cross-site").get(READ).status()).isEqualTo(403);
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(node.url()).getPort())) {
+            String rebound =
+                    "POST " + cancel + " HTTP/1.1\r\nHost: example.test\r\nOrigin: http://example.test\r\n\r\n";
+            socket.getOutputStream().write(rebound.getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().readNBytes(12)).asString().endsWith("403");
+        }
+        assertThat(leader.requests).hasValue(0);
+        assertThat(node.with("Origin", node.url()).post(cancel, "").status()).isEqualTo(200);
+    }
+
+    private Calls startSecured() throws Exception {
+        certify("eu", authority, "127.0.0.1", authority);
+        certify("fra", authority, "127.0.0.1", authority);
+        nodes.start(leader, "eu", "fra");
+        return new Calls(trusting(authority), nodes.url("fra"), List.of());
+    }
+
+    private void certify(String name, X509Bundle issuer, String host, X509Bundle... trusted) throws Exception {
+        X509Bundle own = new CertificateBuilder()
+                .subject("CN=" + name)
+                .addSanIpAddress(host)
+                .buildIssuedBy(issuer);
+        StringBuilder authorities = new StringBuilder();
+        List.of(trusted).forEach(each -> authorities.append(each.getRootCertificatePEM()));
+        nodes.secure(
+                name,
+                new NodeConfig.Security(
+                        write(name + ".ca", authorities.toString()),
+                        write(name + ".pem", own.getCertificatePEM()),
+                        write(name + ".key", own.getPrivateKeyPEM()),
+                        "tokens.json"));
+    }
+
+    private String write(String file, String text) throws IOException {
+        return Files.writeString(folder.resolve(file), text).toString();
+    }
+
+    private static X509Bundle authority(String name) throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=" + name)
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private static HttpClient trusting(X509Bundle authority) throws Exception {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+        return HttpClient.newBuilder().sslContext(context).build();
+    }
+}

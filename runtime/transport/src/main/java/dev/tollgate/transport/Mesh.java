@@ -1,0 +1,124 @@
+package dev.tollgate.transport;
+
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetSocket;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Carries messages between nodes, over connections that open on first use. Any message may be lost. */
+public final class Mesh<T> {
+    /** Called on an event loop, so it must not block. */
+    public interface Receiver<T> {
+        void receive(T message, Connection<T> from);
+    }
+
+    private record Line(String address, boolean express) {}
+
+    private static final long REDIAL_MS = 100;
+    private static final long LONGEST_REDIAL_MS = 1000;
+
+    private final EventLoops loops;
+    private final Class<T> type;
+    private final Receiver<T> receiver;
+    private final NetClient client;
+    private final NetServerOptions serverOptions = new NetServerOptions();
+    private final Map<Line, Connection<T>> dialled = new ConcurrentHashMap<>();
+    private final Map<Line, Long> pausesMs = new ConcurrentHashMap<>();
+
+    /** With {@code tls}, both ends of every connection must show a certificate of a trusted authority. */
+    public Mesh(EventLoops loops, @Nullable Tls tls, Class<T> type, Receiver<T> receiver) {
+        this.loops = loops;
+        this.type = type;
+        this.receiver = receiver;
+        NetClientOptions clientOptions = new NetClientOptions().setConnectTimeout((int) Connection.DEAD_MS);
+        if (tls != null) {
+            tls.secure(clientOptions.setHostnameVerificationAlgorithm("HTTPS"));
+            tls.secure(serverOptions.setClientAuth(ClientAuth.REQUIRED));
+        }
+        client = loops.vertx().createNetClient(clientOptions);
+    }
+
+    public void listen(Address address) throws IOException {
+        loops.listen(
+                address,
+                () -> loops.vertx()
+                        .createNetServer(serverOptions)
+                        .connectHandler(this::accept)
+                        .listen(address.socketAddress()));
+    }
+
+    /** The connection to a {@code host:port}. For a moment after a failure, it is the closed one. */
+    public Connection<T> to(String address) {
+        return on(new Line(address, false));
+    }
+
+    /** A second connection, for small messages that must not wait behind what is queued on the first. */
+    public Connection<T> expressTo(String address) {
+        return on(new Line(address, true));
+    }
+
+    private Connection<T> on(Line line) {
+        Connection<T> known = dialled.get(line);
+        if (known != null && !known.closed()) {
+            return known;
+        }
+        return dialled.compute(line, (key, old) -> old == null || redialDue(key, old) ? dial(key.address()) : old);
+    }
+
+    /** The pause grows with each failure in a row, by a random factor, so that nodes do not all dial at once. */
+    private boolean redialDue(Line line, Connection<T> old) {
+        long pauseMs = old.everHeard() ? REDIAL_MS : pausesMs.getOrDefault(line, REDIAL_MS);
+        if (!old.closedBefore(Monotonic.millis() - pauseMs)) {
+            return false;
+        }
+        long longest = Math.min(LONGEST_REDIAL_MS, 3 * pauseMs);
+        pausesMs.put(line, ThreadLocalRandom.current().nextLong(longest / 2, longest));
+        return true;
+    }
+
+    /** Sends to the first address that is known to receive, or to all of them if none is. */
+    public void sendToAny(List<String> addresses, T message) {
+        for (String address : addresses) {
+            Connection<T> connection = dialled.get(new Line(address, false));
+            if (connection != null && connection.proven() && connection.send(message)) {
+                return;
+            }
+        }
+        addresses.forEach(address -> to(address).send(message));
+    }
+
+    /** How many of the connections that this node has dialled are in good order. */
+    public long provenCount() {
+        return dialled.values().stream().filter(Connection::proven).count();
+    }
+
+    private Connection<T> dial(String address) {
+        Context loop = loops.next();
+        Connection<T> connection = new Connection<>(loop, address, type, receiver);
+        loop.runOnContext(ignored -> client.connect(Address.parse(address).socketAddress())
+                .onComplete(connection::open, fault -> connection.close(fault.toString())));
+        return connection;
+    }
+
+    private void accept(NetSocket socket) {
+        // By default a connection is read 16 times in its turn, and an echo then waits behind megabytes of queries.
+        ((NetSocketInternal) socket)
+                .channelHandlerContext()
+                .channel()
+                .config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(1);
+        new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver).open(socket);
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tollgate.transport;
+
+import dev.tollgate.model.InvalidInputException;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.TCPSSLOptions;
+import io.vertx.core.net.TrustOptions;
+import io.vertx.core.net.impl.KeyStoreHelper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** A node's certificate and the authorities that it trusts. New connections follow the files, and open ones stay. */
+public final class Tls implements AutoCloseable {
+    /** One version of the three files. */
+    record Material(PrivateKey key, X509Certificate[] chain, X509ExtendedTrustManager trust) {}
+
+    private static final int HANDSHAKES_PER_CORE = 200;
+
+    private final Watched<Material> material;
+    private final X509ExtendedKeyManager keyManager;
+    private final X509ExtendedTrustManager trustManager;
+
+    public Tls(NodeConfig.Security security) throws IOException {
+        Path authority = Path.of(security.authority());
+        Path certificate = Path.of(security.certificate());
+        Path key = Path.of(security.key());
+        Watched<Material> watched =
+                new Watched<>(List.of(authority, certificate, key), () -> read(authority, certificate, key));
+        material = watched;
+        keyManager = new CurrentKey(watched::get, Integer.MAX_VALUE, Monotonic::millis);
+        trustManager = new CurrentTrust(() -> watched.get().trust());
+    }
+
+    public X509ExtendedKeyManager keyManager() {
+        return keyManager;
+    }
+
+    public X509ExtendedTrustManager trustManager() {
+        return trustManager;
+    }
+
+    public Instant expiry() {
+        return material.get().chain()[0].getNotAfter().toInstant();
+    }
+
+    /** Whether the files hold a change that was refused. */
+    public boolean stale() {
+        return material.stale();
+    }
+
+    /** Turns TLS on in a server's or a client's options. */
+    public void secure(TCPSSLOptions options) {
+        options.setSsl(true)
+                .setEnabledSecureTransportProtocols(Set.of("TLSv1.3", "TLSv1.2"))
+                .setKeyCertOptions(KeyCertOptions.wrap(keyManager))
+                .setTrustOptions(TrustOptions.wrap(trustManager));
+        // The JDK's own handshakes cost so much that a burst of them fills a core.
+        if (OpenSSLEngineOptions.isAvailable()) {
+            options.setSslEngineOptions(new OpenSSLEngineOptions());
+        }
+    }
+
+    /** The same, for a server that anyone may dial: past a rate, handshakes are refused before anything is signed. */
+    public void secureForClients(TCPSSLOptions options) {
+        secure(options);
+        int perSecond = HANDSHAKES_PER_CORE * Runtime.getRuntime().availableProcessors();
+        options.setKeyCertOptions(KeyCertOptions.wrap(new CurrentKey(material::get, perSecond, Monotonic::millis)));
+    }
+
+    @Override
+    public void close() {
+        material.close();
+    }
+
+    private static Material read(Path authority, Path certificate, Path key)
+            throws IOException, GeneralSecurityException {
+        Buffer authorities = contents(authority);
+        List<Buffer> keys = List.of(contents(key));
+        List<Buffer> chains = List.of(contents(certificate));
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(parse(authority.toString(), () -> KeyStoreHelper.loadCA(Stream.of(authorities))));
+        KeyStore store = parse(certificate + " or " + key, () -> KeyStoreHelper.loadKeyCert(keys, chains));
+        String alias = store.aliases().nextElement();
+        var chain = store.getCertificateChain(alias);
+        Material material = new Material(
+                (PrivateKey) store.getKey(alias, KeyStoreHelper.DUMMY_PASSWORD.toCharArray()),
+                Arrays.copyOf(chain, chain.length, X509Certificate[].class),
+                (X509ExtendedTrustManager) trust.getTrustManagers()[0]);
+        checkPair(material);
+        // Peers would refuse it, so a half-finished replacement must not take effect.
+        material.trust().checkClientTrusted(material.chain(), material.key().getAlgorithm());
+        return material;
+    }
+
+    private static void checkPair(Material material) throws GeneralSecurityException {
+        Signature signature =
+                Signature.getInstance(material.key().getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+        signature.initSign(material.key());
+        byte[] signed = signature.sign();
+        signature.initVerify(material.chain()[0].getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new GeneralSecurityException("the key does not belong to the certificate");
+        }
+    }
+
+    /** The parser's own message is left out, since it may quote the key. */
+    private static KeyStore parse(String files, Callable<KeyStore> loader) {
+        try {
+            return loader.call();
+        } catch (Exception fault) {
+            throw new InvalidInputException(
+                    "security",
+                    "cannot read " + files + ". Give PEM certificates, and an RSA or EC key with no password. ("
+                            + fault.getClass().getSimpleName() + ")");
+        }
+    }
+
+    private static Buffer contents(Path file) throws IOException {
+        return Buffer.buffer(Files.readAllBytes(file));
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tollgate.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.transport.Tokens.Grant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokensTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void theFileHoldsOnlyHashes() throws IOException {
+        Path file = folder.resolve("tokens.yaml");
+        String secret = Tokens.add(file, "etl", Set.of(Grant.QUERIES), "routing");
+        assertThat(Files.readString(file)).contains(Tokens.hash(secret)).doesNotContain(secret);
+        assertThatThrownBy(() -> Tokens.add(file, "etl", Set.of(), null)).hasMessageContaining("repeats the name");
+        Tokens.revoke(file, "etl");
+        assertThat(Tokens.read(file).tokens()).isEmpty();
+    }
+
+    @Test
+    void noTokenReachesMoreThanWasMeant() {
+        Path file = folder.resolve("tokens.json");
+        assertThatThrownBy(() -> Tokens.add(file, "a", Set.of(Grant.QUERIES), null))
+                .hasMessageStartingWith("tenant:");
+        assertThatThrownBy(() -> Tokens.add(file, "a", Set.of(Grant.QUERIES), "a:b"))
+                .hasMessageStartingWith("tenant:");
+        assertThatThrownBy(() -> Tokens.add(file, "a", Set.of(Grant.QUERIES, Grant.EVENTS), "routing"))
+                .hasMessageStartingWith("grants:");
+    }
+
+    @Test
+    void aTokenPastedIntoTheFileIsNotQuotedInTheError() throws IOException {
+        String secret = Tokens.add(folder.resolve("first.json"), "a", Set.of(), null);
+        for (String text : List.of("tokens: [{name: a, sha256: %s}]", "tokens: [{%s: 1}]", "tokens: [\"%s", "{%s")) {
+            for (String name : List.of("tokens.yaml", "tokens.json")) {
+                Path file = Files.writeString(folder.resolve(name), text.formatted(secret));
+                assertThatThrownBy(() -> Tokens.read(file))
+                        .hasMessageContaining(name)
+                        .hasMessageNotContaining(secret.substring(10, 18))
+                        .hasMessageNotContaining(secret.substring(secret.length() - 8));
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tollgate.worker;
+
+import dev.tollgate.model.Site;
+import dev.tollgate.transport.Connection;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.NodeConfig.Peer;
+import dev.tollgate.transport.NodeConfig.Role;
+import dev.tollgate.transport.Tls;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An agent's count of its site's healthy cores. It calls the roll of the workers, and any thread may ask it. */
+public final class SiteHealth {
+    private static final long ROLL_CALL_MS = 250;
+    private static final long FRESH_MS = 1500;
+    /** Shorter, so that a paused worker is known to be lost by the time that its last heartbeat is stale. */
+    private static final long PATIENCE_MS = FRESH_MS - 2 * ROLL_CALL_MS;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long LONG_AGO = Long.MIN_VALUE;
+
+    private final Mesh<Note> mesh;
+    private final Supplier<@Nullable Site> site;
+    private Map<String, Watch> byAddress = Map.of();
+
+    private static final class Watch {
+        @Nullable
+        Connection<Note> connection;
+
+        long heardAtMs = LONG_AGO;
+        long unansweredSinceMs = NEVER;
+
+        boolean closed() {
+            return connection != null && connection.closed();
+        }
+    }
+
+    /** {@code site} gives the site as it is now, or null while this node has not learnt of it. */
+    public SiteHealth(EventLoops loops, @Nullable Tls tls, Supplier<@Nullable Site> site) {
+        this.site = site;
+        mesh = new Mesh<>(loops, tls, Note.class, (heartbeat, from) -> hear(from));
+        loops.next().runOnContext(ignored -> loops.vertx().setPeriodic(ROLL_CALL_MS, timer -> callRoll()));
+    }
+
+    /** Watches the workers that the configuration lists at its own site. */
+    public synchronized void follow(NodeConfig config) {
+        Map<String, Watch> watches = new LinkedHashMap<>();
+        for (Peer peer : config.peers()) {
+            if (peer.role() == Role.WORKER && peer.site().equals(config.site())) {
+                watches.put(peer.mesh(), byAddress.getOrDefault(peer.mesh(), new Watch()));
+            }
+        }
+        byAddress = watches;
+        callRoll();
+    }
+
+    public synchronized boolean hasWorkers() {
+        return !byAddress.isEmpty();
+    }
+
+    /**
+     * {@link Long#MAX_VALUE} if no worker is lost. Empty while the agent cannot tell, just after its own start or pause:
+     * silence then delays a query, where a guess would admit it or refuse it for good.
+     */
+    public synchronized OptionalLong healthyMillicores() {
+        long now = Monotonic.millis();
+        long healthy = 0;
+        boolean whole = true;
+        int rank = 0;
+        for (Watch watch : byAddress.values()) {
+            if (!watch.closed() && watch.heardAtMs > now - FRESH_MS) {
+                healthy += share(rank);
+            } else if (watch.closed() || watch.unansweredSinceMs <= now - PATIENCE_MS) {
+                whole = false;
+            } else {
+                return OptionalLong.empty();
+            }
+            rank++;
+        }
+        return OptionalLong.of(whole ? Long.MAX_VALUE : healthy);
+    }
+
+    private synchronized void callRoll() {
+        List<String> addresses = List.copyOf(byAddress.keySet());
+        for (int rank = 0; rank < addresses.size(); rank++) {
+            call(addresses.get(rank), share(rank));
+        }
+    }
+
+    private void call(String address, long millicores) {
+        Watch watch = byAddress.getOrDefault(address, new Watch());
+        if (watch.closed()) {
+            watch.heardAtMs = LONG_AGO;
+            watch.unansweredSinceMs = LONG_AGO;
+        }
+        watch.unansweredSinceMs = Math.min(watch.unansweredSinceMs, Monotonic.millis());
+        watch.connection = mesh.to(address);
+        watch.connection.send(new Note.RollCall(millicores));
+    }
+
+    private synchronized void hear(Connection<Note> from) {
+        for (Watch watch : byAddress.values()) {
+            if (from.equals(watch.connection)) {
+                watch.heardAtMs = Monotonic.millis();
+                watch.unansweredSinceMs = NEVER;
+            }
+        }
+    }
+
+    /** Whole servers, dealt out in turn. */
+    private long share(int rank) {
+        Site known = site.get();
+        int workers = byAddress.size();
+        return known == null ? 0 : 1000L * known.coresPerServer() * ((known.servers() + workers - 1 - rank) / workers);
+    }
+}

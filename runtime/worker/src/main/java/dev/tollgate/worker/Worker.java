@@ -1,0 +1,95 @@
+package dev.tollgate.worker;
+
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.Connection;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import dev.tollgate.transport.Watched;
+import io.vertx.core.Context;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running worker, put together from its configuration file. One event loop owns all its state. */
+public final class Worker implements AutoCloseable {
+    private static final long COUNTED_MS = 2000;
+    private static final long TICK_MS = 100;
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    private final Deque<Runnable> stopSteps = new ArrayDeque<>();
+    private volatile long calledAtMs = Long.MIN_VALUE;
+    private long millicores;
+
+    private Worker() {}
+
+    /** Returns once it listens. {@code /health} says when an agent counts it. */
+    public static Worker start(Path configFile) throws IOException {
+        Worker worker = new Worker();
+        try {
+            worker.assemble(ConfigFile.watch(configFile));
+            return worker;
+        } catch (IOException | RuntimeException fault) {
+            worker.close();
+            throw fault;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!stopSteps.isEmpty()) {
+            stopSteps.pop().run();
+        }
+    }
+
+    private void assemble(Watched<NodeConfig> file) throws IOException {
+        stopSteps.push(file::close);
+        NodeConfig config = file.get();
+        Tls tls = config.security() == null ? null : new Tls(config.security());
+        if (tls != null) {
+            stopSteps.push(tls::close);
+        }
+        EventLoops loops = new EventLoops();
+        stopSteps.push(loops::close);
+        Context loop = loops.next();
+        Streams streams = new Streams(loops.vertx(), tls, file);
+        Workshop workshop = new Workshop(streams);
+        loops.listenOn(
+                loop,
+                Address.parse(Objects.requireNonNull(config.listen().bulk())),
+                address -> streams.listen(address, workshop::take));
+        loop.runOnContext(ignored -> loops.vertx().setPeriodic(TICK_MS, timer -> workshop.advance(millicores)));
+        new Mesh<Note>(
+                        loops,
+                        tls,
+                        Note.class,
+                        (note, from) -> loop.runOnContext(ignored -> receive(note, from, workshop)))
+                .listen(Address.parse(config.listen().mesh()));
+        HealthPage.listen(
+                loops, Address.parse(config.listen().http()), tls, () -> calledAtMs > Monotonic.millis() - COUNTED_MS);
+        LOG.info("{} listens at {}", config.name(), config.listen().mesh());
+    }
+
+    private void receive(Note note, Connection<Note> from, Workshop workshop) {
+        if (note instanceof Note.RollCall call) {
+            calledAtMs = Monotonic.millis();
+            millicores = call.millicores();
+        }
+        if (note instanceof Note.RollCall || note instanceof Note.Hello) {
+            from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
+        } else if (note instanceof Note.Start start) {
+            workshop.start(start.job(), start.deadlineMs(), from);
+        } else if (note instanceof Note.Extend extend) {
+            workshop.extend(extend.job(), extend.deadlineMs());
+        } else if (note instanceof Note.Stop stop) {
+            workshop.stop(stop.job());
+        }
+    }
+}

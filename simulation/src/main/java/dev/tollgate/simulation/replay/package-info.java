@@ -1,2 +1,0 @@
-/** Runs a trace through the cluster's own decision code. */
-package dev.tollgate.simulation.replay;

@@ -1,2 +1,0 @@
-/** Real machines: from a topology and a list of hosts to each node's configuration and certificates. */
-package dev.tollgate.testbed.deploy;

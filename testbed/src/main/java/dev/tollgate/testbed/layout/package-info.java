@@ -1,2 +1,0 @@
-/** Which nodes an estate has, and what each must know of the others, on one machine or on many. */
-package dev.tollgate.testbed.layout;

@@ -1,0 +1,26 @@
+package dev.tollgate.benchmarks.planner;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.placement.Costs;
+import java.util.List;
+import java.util.Map;
+
+/** A query, and the room that it meets. */
+record Situation(Estate estate, Query query, Snapshot room) {
+    double costOf(Placement placement, Costs costs) {
+        double cost = costs.usdWeight() * placement.usd();
+        for (Map<String, Long> amounts :
+                List.of(placement.reserved().millicores(), placement.reserved().kbps())) {
+            for (Map.Entry<String, Long> amount : amounts.entrySet()) {
+                cost += costs.cost(estate.resourceIndex(amount.getKey()), (double) amount.getValue());
+            }
+        }
+        return cost;
+    }
+
+    Situation onIdleEstate() {
+        return new Situation(estate, query, Snapshot.idle(estate));
+    }
+}

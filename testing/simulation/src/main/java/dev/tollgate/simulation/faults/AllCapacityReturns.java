@@ -1,0 +1,106 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
+import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.invariants.Violation;
+import java.util.List;
+import java.util.Map;
+
+/** On an estate at rest, one query from any cell can take the whole of any site or link, without waiting. */
+final class AllCapacityReturns {
+    /** For the last releases and the sites' recovery to be heard everywhere. */
+    private static final long QUIET = 3 * Scheduler.SECOND;
+
+    private static final long TO_DECIDE = 10 * Scheduler.SECOND;
+
+    /** Makes gigabytes equal to gigabits a second. */
+    private static final double DURATION_S = 8;
+
+    private final World world;
+    private final Dice dice;
+    private final Calls calls;
+
+    AllCapacityReturns(World world, Dice dice, Calls calls) {
+        this.world = world;
+        this.dice = dice;
+        this.calls = calls;
+    }
+
+    /** A link into a site that takes no work cannot be asked for, and is left out. */
+    void check() {
+        Scheduler scheduler = world.scheduler();
+        scheduler.runUntil(scheduler.now() + QUIET);
+        List<ReplicaGroup> running =
+                world.groups().stream().filter(group -> !group.isStopped()).toList();
+        Estate estate = running.get(0).books().estate();
+        for (int index = 0; index < estate.resourceCount(); index++) {
+            Resource resource = estate.resource(index);
+            if (resource.kind() != Resource.Kind.QUOTA
+                    && resource.capacity() > 0
+                    && estate.site(resource.to()).millicores() > 0
+                    && !isLost(estate, resource.from())
+                    && !isLost(estate, resource.to())) {
+                ReplicaGroup home = dice.pick(running);
+                String origin = estate.cells().get(home.cell()).sites().get(0);
+                take(
+                        home,
+                        wholeOf(resource, estate, "whole" + estate.charter().version() + "." + index + "@" + origin));
+            }
+        }
+        long deadline = scheduler.now() + TO_DECIDE;
+        while (!calls.open().isEmpty()) {
+            if (scheduler.now() > deadline) {
+                throw new Violation(this, "never decided: " + calls.open().get(0));
+            }
+            scheduler.runUntil(scheduler.now() + Scheduler.SECOND / 2);
+        }
+    }
+
+    private boolean isLost(Estate estate, int site) {
+        return world.group(estate.cellOfSite(site)).isStopped();
+    }
+
+    private void take(ReplicaGroup home, Query query) {
+        calls.repeat(home.siteOf(0), home.cell(), new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS), answer -> {
+            if (answer instanceof Answer.Recorded recorded && !recorded.record().mayRun()) {
+                throw new Violation(this, query.inputs() + " got " + recorded.record());
+            }
+            return answer instanceof Answer.Recorded;
+        });
+    }
+
+    private static Query wholeOf(Resource resource, Estate estate, String id) {
+        String from = estate.site(resource.from()).name();
+        String to = estate.site(resource.to()).name();
+        boolean isLink = resource.kind() == Resource.Kind.LINK;
+        Input input = new Input(
+                "",
+                List.of(from),
+                isLink ? resource.capacity() / 1e6 : 0,
+                isLink ? 0 : resource.capacity() / 1e3,
+                0,
+                false,
+                null,
+                isLink ? List.of(from, to) : List.of(from));
+        return new Query(
+                id,
+                DURATION_S,
+                Query.MAX_VALUE,
+                RandomEstate.UNLIMITED_TENANT,
+                Map.of(),
+                null,
+                0,
+                null,
+                Query.DEFAULT_LEASE_S,
+                List.of(to),
+                false,
+                List.of(input));
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.Event;
+import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Watcher;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what happened, so that a run is seen to have tested something, and fingerprints it, to compare two runs. */
+final class Chronicle implements Watcher {
+    private final Scheduler scheduler;
+    private final @Nullable Consumer<String> log;
+    private final Map<String, Long> counts = new TreeMap<>();
+    private long fingerprint;
+
+    Chronicle(Scheduler scheduler, @Nullable Consumer<String> log) {
+        this.scheduler = scheduler;
+        this.log = log;
+    }
+
+    Map<String, Long> counts() {
+        return counts;
+    }
+
+    long fingerprint() {
+        return fingerprint;
+    }
+
+    @Override
+    public void received(LeaderProcess leader, Message message) {
+        mix(leader.cell());
+    }
+
+    @Override
+    public void recorded(int cell, Event event) {
+        String kind = kindOf(event);
+        note(cell, kind, event);
+        mix(kind.hashCode());
+        if (event instanceof Event.Admit admit) {
+            mix(admit.decision().hashCode());
+        }
+    }
+
+    @Override
+    public void committed(int cell, Applied applied) {
+        if (applied.seq() == 0 && applied.epoch() > 1) {
+            note(cell, "election", "epoch " + applied.epoch());
+        }
+        for (Outcome outcome : applied.outcomes()) {
+            if (outcome instanceof Outcome.Refused) {
+                note(cell, "refused by the ledger", outcome);
+            }
+        }
+    }
+
+    private void note(int cell, String kind, Object detail) {
+        counts.merge(kind, 1L, Long::sum);
+        if (log != null) {
+            log.accept(
+                    String.format(Locale.ROOT, "%9.4f cell %d %s", Scheduler.seconds(scheduler.now()), cell, detail));
+        }
+    }
+
+    private void mix(long value) {
+        fingerprint = (fingerprint * 31 + scheduler.now()) * 0x9E3779B97F4A7C15L + value;
+    }
+
+    private static String kindOf(Event event) {
+        if (event instanceof Event.Reject reject) {
+            return "reject " + reject.decision().reason();
+        }
+        Object kind = event instanceof Event.Release release
+                ? "release " + release.cause()
+                : event.getClass().getSimpleName();
+        return kind.toString().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Query;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.World;
+import java.util.List;
+
+/** Clients that submit, read, renew, complete and cancel, and some that reuse an ID or walk away from a lease. */
+final class Clients {
+    private final World world;
+    private final Dice dice;
+    private final Calls calls;
+    private final RandomQueries queries;
+    private int count;
+
+    Clients(World world, Dice dice, Calls calls) {
+        this.world = world;
+        this.dice = dice;
+        this.calls = calls;
+        queries = new RandomQueries(dice);
+    }
+
+    /** Starts one query, from a client that knows this version of the estate. */
+    void arrive(Estate estate) {
+        int site = dice.below(estate.siteCount());
+        String id = "q" + count++ + (dice.chance(0.8) ? "@" + estate.site(site).name() : "");
+        Client client = new Client(site, estate.homeOf(id), queries.next(id, estate));
+        client.submit();
+        if (dice.chance(0.15)) {
+            Query again = dice.chance(0.5) ? client.query : queries.next(id, estate);
+            Client twin = new Client(dice.below(estate.siteCount()), client.home, again);
+            world.scheduler().after(dice.span(0.001, 3), twin::submit);
+        }
+        while (dice.chance(0.4)) {
+            Request request = dice.chance(0.6) ? new Request.Get(id) : meddling(client.query);
+            world.scheduler().after(dice.span(0.001, 6), () -> client.sendOnce(request));
+        }
+    }
+
+    private Request meddling(Query query) {
+        return dice.pick(List.of(
+                new Request.Cancel(query.id()),
+                new Request.Complete(query.id(), null),
+                new Request.Renew(query.id()),
+                new Request.Quote(query),
+                new Request.Report(),
+                new Request.Sync()));
+    }
+
+    private final class Client {
+        private final int site;
+        private final int home;
+        private final Query query;
+
+        Client(int site, int home, Query query) {
+            this.site = site;
+            this.home = home;
+            this.query = query;
+        }
+
+        void submit() {
+            calls.repeat(site, home, new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS), answer -> {
+                if (answer instanceof Answer.Recorded recorded
+                        && recorded.record().mayRun()) {
+                    runUntil(world.scheduler().now() + dice.span(0.05, 8));
+                }
+                return answer instanceof Answer.Recorded || answer instanceof Answer.Conflict;
+            });
+        }
+
+        void sendOnce(Request request) {
+            world.ask(site, home, request, answer -> {});
+        }
+
+        private void runUntil(long end) {
+            long renewAt = world.scheduler().now() + Scheduler.micros(query.leaseS() / 3);
+            if (end <= renewAt) {
+                calls.plan(end, this::finish);
+            } else {
+                calls.plan(renewAt, () -> {
+                    sendOnce(new Request.Renew(query.id()));
+                    runUntil(end);
+                });
+            }
+        }
+
+        private void finish() {
+            boolean abandons = dice.chance(query.leaseS() > 60 ? 0.02 : 0.15);
+            if (!abandons) {
+                String id = query.id();
+                Request ending = dice.chance(0.8) ? new Request.Complete(id, null) : new Request.Cancel(id);
+                calls.repeat(site, home, ending, Answer.Recorded.class::isInstance);
+            }
+        }
+    }
+}

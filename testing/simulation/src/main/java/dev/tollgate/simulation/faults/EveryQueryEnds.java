@@ -1,0 +1,60 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.invariants.Violation;
+import java.util.Arrays;
+import java.util.List;
+
+/** Once faults end, every request is settled, every lease ends, and what a fenced cell borrowed can be taken back. */
+final class EveryQueryEnds {
+    /** Longer than a waiting query, a run and an election together. */
+    private static final long TO_SETTLE = 40 * Scheduler.SECOND;
+
+    /** Longer than the longest lease, and than a fence must wait for it. */
+    private static final long TO_DRAIN = 200 * Scheduler.SECOND;
+
+    /** Longer than any message is late, and than a deposed leader runs on. */
+    private static final long STRAGGLERS = 7 * Scheduler.SECOND;
+
+    private final World world;
+    private final Calls calls;
+
+    EveryQueryEnds(World world, Calls calls) {
+        this.world = world;
+        this.calls = calls;
+    }
+
+    void await() {
+        Scheduler scheduler = world.scheduler();
+        long calmAt = scheduler.now();
+        scheduler.runUntil(calmAt + STRAGGLERS);
+        while (!calls.open().isEmpty() || calls.hasPlans() || !drained()) {
+            if (!calls.open().isEmpty() && scheduler.now() > calmAt + TO_SETTLE) {
+                throw new Violation(this, "still open: " + calls.open().get(0));
+            }
+            if (scheduler.now() > calmAt + TO_DRAIN) {
+                throw new Violation(this, "a lease never ended, or a fence never took effect");
+            }
+            scheduler.runUntil(scheduler.now() + Scheduler.SECOND / 2);
+        }
+    }
+
+    private boolean drained() {
+        List<ReplicaGroup> stopped =
+                world.groups().stream().filter(ReplicaGroup::isStopped).toList();
+        return world.groups().stream()
+                .filter(group -> !group.isStopped())
+                .map(ReplicaGroup::books)
+                .allMatch(books ->
+                        books.liveLeases() == 0 && stopped.stream().allMatch(lost -> hasTakenBack(books, lost.cell())));
+    }
+
+    private static boolean hasTakenBack(LedgerView books, int lost) {
+        return books.fenced(lost)
+                && Arrays.stream(books.estate().ownedBy(books.cell()))
+                        .allMatch(resource -> books.loans().outstanding(resource, lost) == 0);
+    }
+}

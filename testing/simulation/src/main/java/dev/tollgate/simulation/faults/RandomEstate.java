@@ -1,0 +1,109 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.model.CellLayout;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** A small estate with tight capacities, and the edits that an operator might make to it. */
+final class RandomEstate {
+    static final List<String> TENANTS = List.of("red", "blue", "default");
+
+    /** Listed with no limits, so that it is not one of {@link TenantLimit#OTHERS}. */
+    static final String UNLIMITED_TENANT = "operator";
+
+    private static final int MOST_SITES = 12;
+
+    private final Dice dice;
+    private final List<Site> sites = new ArrayList<>();
+    private final List<Link> links = new ArrayList<>();
+    private final ClusterConfig founding;
+
+    RandomEstate(Dice dice) {
+        this.dice = dice;
+        int founded = dice.between(1, dice.chance(0.2) ? MOST_SITES : 6);
+        int regions = dice.between(1, 3);
+        IntStream.range(0, founded + dice.below(3)).forEach(site -> build("s" + site, "r" + dice.below(regions)));
+        Topology first = new Topology(sites.subList(0, founded), linksAmong(sites.subList(0, founded)), limits());
+        int cells = dice.chance(0.3) ? founded : dice.between(1, founded);
+        founding = ClusterConfig.found(first, CellLayout.of(first, cells, dice.chance(0.2) ? 5 : 3));
+    }
+
+    ClusterConfig founding() {
+        return founding;
+    }
+
+    /** With the sites and links that later edits may add. */
+    Estate built() {
+        return new Estate(founding.amend(new Topology(sites, links)));
+    }
+
+    /** Resizes, drains, retires or adds sites, resizes, removes or restores links, and changes quotas. */
+    Topology edit(Topology current) {
+        List<Site> edited = new ArrayList<>(current.sites());
+        edited.replaceAll(site -> dice.chance(0.3) ? changed(site) : site);
+        List<String> present = edited.stream().map(Site::name).toList();
+        sites.stream()
+                .filter(site -> !present.contains(site.name()) && dice.chance(0.5))
+                .forEach(edited::add);
+        List<Link> kept = linksAmong(edited).stream()
+                .filter(link -> dice.chance(0.9))
+                .map(link -> dice.chance(0.3) ? link(link.a(), link.b(), link.rttMs()) : link)
+                .toList();
+        return new Topology(edited, kept, dice.chance(0.5) ? limits() : current.tenants());
+    }
+
+    static Topology reopened(Topology current) {
+        List<Site> open = current.sites().stream()
+                .map(site -> new Site(site.name(), site.region(), Math.max(1, site.servers()), site.coresPerServer()))
+                .toList();
+        return new Topology(open, current.links(), current.tenants());
+    }
+
+    private void build(String name, String region) {
+        if (!sites.isEmpty()) {
+            dice.some(sites, 3).forEach(other -> {
+                double rttMs = other.region().equals(region) ? dice.between(0, 30) : dice.between(20, 120);
+                links.add(link(other.name(), name, rttMs));
+            });
+        }
+        sites.add(new Site(name, region, dice.between(1, 8), 4));
+    }
+
+    private Link link(String a, String b, double rttMs) {
+        return new Link(a, b, dice.between(1, 4), dice.between(0, 5) / 100.0, rttMs);
+    }
+
+    private Site changed(Site site) {
+        Site.State state = dice.chance(0.8) ? Site.State.ACTIVE : dice.pick(List.of(Site.State.values()));
+        return new Site(site.name(), site.region(), dice.between(0, 8), site.coresPerServer(), state);
+    }
+
+    private List<Link> linksAmong(List<Site> among) {
+        Set<String> names = Set.copyOf(among.stream().map(Site::name).toList());
+        return links.stream()
+                .filter(link -> names.contains(link.a()) && names.contains(link.b()))
+                .toList();
+    }
+
+    private List<TenantLimit> limits() {
+        List<TenantLimit> limits = new ArrayList<>(List.of(new TenantLimit(UNLIMITED_TENANT, null, null, null)));
+        for (String tenant : List.of("red", "blue", TenantLimit.OTHERS)) {
+            if (dice.chance(0.35)) {
+                limits.add(new TenantLimit(
+                        tenant,
+                        dice.chance(0.8) ? (double) dice.between(2, 24) : null,
+                        dice.chance(0.4) ? (double) dice.between(1, 4) : null,
+                        dice.chance(0.3) ? 2.0 : null));
+            }
+        }
+        return limits;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.replay.world.Network;
+import dev.tollgate.replay.world.Scheduler;
+
+/** Loses, repeats, delays and so reorders messages, at rates that each seed draws for itself. */
+final class RoughWeather implements Network.Weather {
+    private final Scheduler scheduler;
+    private final Dice dice;
+    private final double loss;
+    private final double repetition;
+    private final double lateness;
+
+    RoughWeather(Scheduler scheduler, Dice dice) {
+        this.scheduler = scheduler;
+        this.dice = dice;
+        loss = dice.scale(0.001, 0.3);
+        repetition = dice.scale(0.001, 0.3);
+        lateness = dice.scale(0.001, 0.3);
+    }
+
+    @Override
+    public void carry(long delay, Runnable delivery) {
+        if (!dice.chance(loss)) {
+            long jitter = dice.below((int) delay / 4 + 1);
+            scheduler.after(delay + (dice.chance(lateness) ? dice.span(0.005, 5) : jitter), delivery);
+        }
+        if (dice.chance(repetition)) {
+            scheduler.after(delay + dice.span(0.001, 5), delivery);
+        }
+    }
+}

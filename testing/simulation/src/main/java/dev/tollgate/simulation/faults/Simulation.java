@@ -1,0 +1,95 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.replay.world.Watcher;
+import dev.tollgate.replay.world.Watchers;
+import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.invariants.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's run: traffic and faults, then calm. A broken promise throws a {@code Violation}. */
+public final class Simulation {
+    /** The counts say how often each kind of thing happened. */
+    public record Result(long fingerprint, Map<String, Long> counts) {}
+
+    private final Dice dice;
+    private final RandomEstate estate;
+    private final World world;
+    private final Scheduler scheduler;
+    private final Calls calls;
+    private final long faultsEndAt;
+
+    public Simulation(long seed) {
+        dice = new Dice(seed);
+        estate = new RandomEstate(dice);
+        world = new World(estate.built(), Policies.named(dice.chance(0.7) ? Policies.DEFAULT : "cheapest"));
+        scheduler = world.scheduler();
+        calls = new Calls(world);
+        faultsEndAt = dice.span(4, 25);
+        // Clocks that start close together make one leader's nonces look like another's.
+        long spread = dice.chance(0.5) ? 2 * Scheduler.MILLISECOND : 1000 * Scheduler.SECOND;
+        world.setClockOrigins(() -> dice.between(-1000, 1000) * spread);
+    }
+
+    /** The log gets a line for each committed event. */
+    public Result run(@Nullable Consumer<String> log) {
+        return run(Invariant.all(world), log);
+    }
+
+    /** Tampers with the core's inputs and outputs, and runs only the invariants of that class. */
+    Result runWith(Tampering bug, Class<?> checker) {
+        world.setTampering(bug);
+        return run(Invariant.all(world).stream().filter(checker::isInstance).toList(), null);
+    }
+
+    private Result run(List<Invariant> invariants, @Nullable Consumer<String> log) {
+        Chronicle chronicle = new Chronicle(scheduler, log);
+        Elections elections = new Elections(world, dice);
+        Nemesis nemesis = new Nemesis(world, dice, elections, faultsEndAt);
+        List<Watcher> watchers = new ArrayList<>(List.of(chronicle, nemesis));
+        watchers.addAll(invariants);
+        world.found(estate.founding(), new Watchers(watchers));
+        elections.start();
+        nemesis.start();
+        Operator operator = new Operator(world, dice, calls, estate);
+        scheduleTraffic(operator);
+
+        scheduler.runUntil(faultsEndAt);
+        checkRecovery();
+        if (operator.reopenSites()) {
+            checkRecovery();
+        }
+        scheduler.runUntil(scheduler.now() + Scheduler.SECOND);
+        invariants.forEach(Invariant::checkAtRest);
+        return new Result(chronicle.fingerprint(), chronicle.counts());
+    }
+
+    private void checkRecovery() {
+        new EveryQueryEnds(world, calls).await();
+        new AllCapacityReturns(world, dice, calls).check();
+    }
+
+    private void scheduleTraffic(Operator operator) {
+        Clients clients = new Clients(world, dice, calls);
+        sometimes(dice.between(10, 60), () -> {
+            for (int burst = dice.chance(0.1) ? dice.between(2, 10) : 1; burst > 0; burst--) {
+                clients.arrive(operator.known());
+            }
+        });
+        sometimes(dice.chance(0.4) ? dice.between(1, 4) : 0, operator::amend);
+        sometimes(dice.chance(0.1) ? dice.between(1, 2) : 0, operator::stopAndFenceCell);
+        sometimes(dice.chance(0.1) ? 1 : 0, operator::amendThroughALoss);
+    }
+
+    private void sometimes(int times, Runnable action) {
+        for (int i = 0; i < times; i++) {
+            scheduler.at(dice.below((int) faultsEndAt), action);
+        }
+    }
+}

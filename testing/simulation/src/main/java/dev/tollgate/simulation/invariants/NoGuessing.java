@@ -1,0 +1,101 @@
+package dev.tollgate.simulation.invariants;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.Placement;
+import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Promise 4: an admission is proposed only on an echo for every site and directed link that it uses, from a probe that
+ * this leader sent after the query came and at most 2 s ago, and that reported enough healthy cores.
+ */
+public final class NoGuessing implements Invariant {
+    private static final long MAX_AGE = 2 * Scheduler.SECOND;
+
+    private record Proof(long sentAt, long healthyMillicores) {}
+
+    private record Hop(String from, String to) {}
+
+    private static final class Knowledge {
+        final Map<String, Long> arrivedAt = new HashMap<>();
+        final Map<Long, Long> sentAt = new HashMap<>();
+        final Map<Hop, List<Proof>> proofs = new HashMap<>();
+    }
+
+    private final Scheduler scheduler;
+    private final Map<LeaderProcess, Knowledge> byLeader = new HashMap<>();
+
+    NoGuessing(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public void requested(LeaderProcess leader, Request request) {
+        if (request instanceof Request.Submit submit) {
+            knowledge(leader).arrivedAt.putIfAbsent(submit.query().id(), scheduler.now());
+        }
+    }
+
+    @Override
+    public void probed(LeaderProcess leader, Message.Probe probe) {
+        knowledge(leader).sentAt.putIfAbsent(probe.nonce(), scheduler.now());
+    }
+
+    @Override
+    public void received(LeaderProcess leader, Message message) {
+        if (message instanceof Message.Echo echo && echo.epoch() == leader.epoch()) {
+            Knowledge known = knowledge(leader);
+            known.proofs
+                    .computeIfAbsent(new Hop(echo.from(), echo.to()), hop -> new ArrayList<>())
+                    .add(new Proof(known.sentAt.getOrDefault(echo.nonce(), -1L), echo.healthyMillicores()));
+        }
+    }
+
+    @Override
+    public void proposed(LeaderProcess leader, Batch batch) {
+        for (Entry entry : batch.entries()) {
+            if (entry instanceof Entry.Admit admit) {
+                check(knowledge(leader), admit.query().id(), admit.decision().placement());
+            }
+        }
+    }
+
+    private void check(Knowledge known, String id, Placement placement) {
+        for (Placement.Part part : placement.parts()) {
+            for (List<String> route : List.of(part.route(), part.resultRoute())) {
+                for (int i = 0; i < route.size(); i++) {
+                    String site = route.get(i);
+                    long millicores = placement.reserved().millicores().getOrDefault(site, 0L);
+                    require(known, id, new Hop(site, site), millicores);
+                    if (i > 0) {
+                        require(known, id, new Hop(route.get(i - 1), site), 0);
+                    }
+                }
+            }
+        }
+    }
+
+    private void require(Knowledge known, String id, Hop hop, long millicores) {
+        long earliest = Math.max(scheduler.now() - MAX_AGE, known.arrivedAt.getOrDefault(id, Scheduler.NEVER));
+        long latest = known.proofs.getOrDefault(hop, List.of()).stream()
+                .filter(proof -> proof.healthyMillicores >= millicores)
+                .mapToLong(Proof::sentAt)
+                .max()
+                .orElse(-1);
+        if (latest < earliest) {
+            String age = latest < 0 ? "none" : Scheduler.seconds(scheduler.now() - latest) + " s old";
+            throw new Violation(this, id + " was admitted with no fresh proof of " + hop + ": the best is " + age);
+        }
+    }
+
+    private Knowledge knowledge(LeaderProcess leader) {
+        return byLeader.computeIfAbsent(leader, process -> new Knowledge());
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tollgate.simulation.invariants;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+
+/** An answer never hides a decision or an ending that was committed before the request came, nor makes one up. */
+public final class ReadsAreFresh implements Invariant {
+    private record Ending(long at, Lease.State cause) {}
+
+    private final Scheduler scheduler;
+    private final Map<String, Long> decidedAt = new HashMap<>();
+    private final Map<String, Ending> endings = new HashMap<>();
+
+    ReadsAreFresh(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public void recorded(int cell, Event event) {
+        if (event instanceof Event.Admit admit) {
+            decidedAt.put(admit.id(), scheduler.now());
+        } else if (event instanceof Event.Reject reject) {
+            decidedAt.put(reject.id(), scheduler.now());
+        } else if (event instanceof Event.Release release) {
+            endings.put(release.id(), new Ending(scheduler.now(), release.cause()));
+        }
+    }
+
+    @Override
+    public void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {
+        if (answer instanceof Answer.Unknown unknown) {
+            checkUndecided(unknown.id(), askedAt);
+        } else if (answer instanceof Answer.Pending pending) {
+            checkUndecided(pending.id(), askedAt);
+        }
+        QueryRecord record = Answers.recordOf(answer);
+        if (record != null && record.lease() != null) {
+            Ending ending = endings.get(record.id());
+            boolean fresh = record.mayRun()
+                    ? ending == null || ending.at >= askedAt
+                    : ending != null && ending.cause == record.lease().state();
+            if (!fresh) {
+                throw new Violation(this, request + " got " + record.lease() + ", but the log has " + ending);
+            }
+        }
+    }
+
+    private void checkUndecided(String id, long askedAt) {
+        if (decidedAt.getOrDefault(id, Scheduler.NEVER) < askedAt) {
+            throw new Violation(this, id + " was said to have no decision, after it had one");
+        }
+    }
+}

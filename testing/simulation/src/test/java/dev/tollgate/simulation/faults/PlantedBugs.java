@@ -1,0 +1,87 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Topology;
+import dev.tollgate.replay.world.Tampering;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Ways to change what passes between the core and its world. */
+final class PlantedBugs {
+    private PlantedBugs() {}
+
+    static Tampering inAnswers(Function<Answer, List<Answer>> bug) {
+        return new Tampering() {
+            @Override
+            public List<Answer> answered(Answer answer) {
+                return bug.apply(answer);
+            }
+        };
+    }
+
+    static Tampering inEchoes(Function<Message.Echo, List<Message>> bug) {
+        return new Tampering() {
+            @Override
+            public List<Message> heard(Message message) {
+                return message instanceof Message.Echo echo ? bug.apply(echo) : List.of(message);
+            }
+        };
+    }
+
+    static Tampering inEntries(UnaryOperator<Entry> bug) {
+        return new Tampering() {
+            @Override
+            public Batch logged(Batch batch) {
+                List<Entry> entries = batch.entries().stream().map(bug).toList();
+                return new Batch(batch.epoch(), batch.seq(), batch.timeMs(), entries);
+            }
+        };
+    }
+
+    /** Changes a counter in the very news that the leader made. */
+    static Tampering inCounters(Function<Message.Gossip, long[]> counters, long factor) {
+        return new Tampering() {
+            @Override
+            public Message.Gossip said(Message.Gossip news) {
+                long[] told = counters.apply(news);
+                for (int line = 0; line < told.length; line++) {
+                    told[line] *= factor;
+                }
+                return news;
+            }
+        };
+    }
+
+    static Tampering inRestoredLeases(UnaryOperator<List<Snapshot.HeldLease>> bug) {
+        return new Tampering() {
+            @Override
+            public Snapshot restored(Snapshot snapshot) {
+                List<Snapshot.HeldLease> leases = bug.apply(List.copyOf(snapshot.leases()));
+                snapshot.leases().clear();
+                snapshot.leases().addAll(leases);
+                return snapshot;
+            }
+        };
+    }
+
+    /** Drops the tenants from every second amendment that is logged. */
+    static Tampering forkingAmendments() {
+        int[] seen = {0};
+        return inEntries(entry -> {
+            if (entry instanceof Entry.Amend amend && seen[0]++ % 2 == 1) {
+                ClusterConfig charter = amend.charter();
+                Topology other = new Topology(
+                        charter.topology().sites(), charter.topology().links());
+                return new Entry.Amend(
+                        new ClusterConfig(charter.version(), other, charter.cells(), charter.resources()));
+            }
+            return entry;
+        });
+    }
+}

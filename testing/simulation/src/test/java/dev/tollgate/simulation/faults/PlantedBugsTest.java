@@ -1,0 +1,133 @@
+package dev.tollgate.simulation.faults;
+
+import static dev.tollgate.simulation.faults.PlantedBugs.inAnswers;
+import static dev.tollgate.simulation.faults.PlantedBugs.inCounters;
+import static dev.tollgate.simulation.faults.PlantedBugs.inEchoes;
+import static dev.tollgate.simulation.faults.PlantedBugs.inEntries;
+import static dev.tollgate.simulation.faults.PlantedBugs.inRestoredLeases;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Agent;
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.simulation.invariants.AnsweredOnce;
+import dev.tollgate.simulation.invariants.DecisionsNeverChange;
+import dev.tollgate.simulation.invariants.LeasesHonoured;
+import dev.tollgate.simulation.invariants.LoansAgree;
+import dev.tollgate.simulation.invariants.NeverOverbooked;
+import dev.tollgate.simulation.invariants.NoGuessing;
+import dev.tollgate.simulation.invariants.OneConfigPerVersion;
+import dev.tollgate.simulation.invariants.ReadsAreFresh;
+import dev.tollgate.simulation.invariants.ReleasedOnce;
+import dev.tollgate.simulation.invariants.Violation;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each check, with the other invariants off, finds a planted bug within the seeds that pass without it. */
+class PlantedBugsTest {
+    @Test
+    void aBorrowerThatIsToldOfTwiceItsLoan() {
+        assertCaught(NeverOverbooked.class, inCounters(news -> news.asOwner().lent(), 2));
+        assertCaught(LoansAgree.class, inCounters(news -> news.asOwner().lent(), 2));
+    }
+
+    @Test
+    void returnsThatAreNeverTold() {
+        assertCaught(
+                AllCapacityReturns.class, inCounters(news -> news.asBorrower().returned(), 0));
+    }
+
+    @Test
+    void anAmendmentThatCellsLogDifferently() {
+        assertCaught(OneConfigPerVersion.class, PlantedBugs.forkingAmendments());
+    }
+
+    @Test
+    void aTimeoutThatIsAnsweredAsARejection() {
+        assertCaught(DecisionsNeverChange.class, inAnswers(answer -> {
+            if (answer instanceof Answer.Pending pending) {
+                Decision no = new Decision.Rejection(pending.id(), Reasons.UNREACHABLE, true, null, List.of(), "");
+                return List.of(new Answer.Recorded(new QueryRecord(no, null)));
+            }
+            return List.of(answer);
+        }));
+    }
+
+    @Test
+    void aRenewalOfALeaseThatHasEnded() {
+        assertCaught(ReadsAreFresh.class, inAnswers(answer -> {
+            if (answer instanceof Answer.Conflict conflict && conflict.record().lease() != null) {
+                Lease held = new Lease(Lease.State.HELD, 1);
+                return List.of(
+                        new Answer.Recorded(new QueryRecord(conflict.record().decision(), held)));
+            }
+            return List.of(answer);
+        }));
+    }
+
+    @Test
+    void aRequestThatIsAnsweredTwiceOrNever() {
+        assertCaught(AnsweredOnce.class, inAnswers(answer -> List.of(answer, answer)));
+        assertCaught(
+                AnsweredOnce.class,
+                inAnswers(answer -> answer instanceof Answer.Unavailable ? List.of() : List.of(answer)));
+    }
+
+    @Test
+    void aSnapshotThatLosesItsLeases() {
+        assertCaught(ReleasedOnce.class, inRestoredLeases(leases -> List.of()));
+    }
+
+    @Test
+    void aLeaseClockThatRunsFast() {
+        assertCaught(
+                LeasesHonoured.class,
+                inEntries(entry -> entry instanceof Entry.Tick ? new Entry.Tick(Ledger.MAX_TICK_MS) : entry));
+    }
+
+    @Test
+    void aLeaseClockThatStands() {
+        assertCaught(EveryQueryEnds.class, inEntries(entry -> entry instanceof Entry.Tick ? new Entry.Tick(0) : entry));
+    }
+
+    @Test
+    void anEchoThatCountsForBothDirections() {
+        assertCaught(
+                NoGuessing.class,
+                inEchoes(echo -> List.of(
+                        echo,
+                        new Message.Echo(
+                                echo.epoch(), echo.nonce(), echo.to(), echo.from(), echo.healthyMillicores()))));
+    }
+
+    @Test
+    void aSiteWhoseHealthIsIgnored() {
+        assertCaught(
+                NoGuessing.class,
+                inEchoes(echo -> List.of(
+                        new Message.Echo(echo.epoch(), echo.nonce(), echo.from(), echo.to(), Agent.FULLY_HEALTHY))));
+    }
+
+    private static void assertCaught(Class<?> checker, Tampering bug) {
+        assertThat(LongStream.rangeClosed(1, 200).anyMatch(seed -> catches(seed, checker, bug)))
+                .as(checker.getSimpleName())
+                .isTrue();
+    }
+
+    private static boolean catches(long seed, Class<?> checker, Tampering bug) {
+        try {
+            new Simulation(seed).runWith(bug, checker);
+            return false;
+        } catch (Violation violation) {
+            return violation.checker() == checker;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tollgate.simulation.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.formats.Binary;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.simulation.invariants.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    @Test
+    void theQuickSetKeepsEveryPromiseAndReachesEveryKindOfEvent() {
+        Campaign campaign = Campaign.run(1, 1000, 2, done -> {});
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.counts())
+                .containsKeys(
+                        "admit",
+                        "capacity",
+                        "election",
+                        "fence",
+                        "loan",
+                        "refused by the ledger",
+                        "reject cancelled",
+                        "reject no_capacity",
+                        "reject over_quota",
+                        "reject unreachable",
+                        "release cancelled",
+                        "release completed",
+                        "release expired");
+    }
+
+    /** In this seed, the last claims for whole resources look like a burst. */
+    @Test
+    void aBurstRaisesNoPriceOfAnUnusedResource() {
+        assertThat(Campaign.run(217_272, 1, 1, done -> {}).failures()).isEmpty();
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        for (long seed = 1; seed <= 30; seed++) {
+            List<String> first = new ArrayList<>();
+            List<String> second = new ArrayList<>();
+            assertThat(new Simulation(seed).run(first::add)).isEqualTo(new Simulation(seed).run(second::add));
+            assertThat(first).isNotEmpty().isEqualTo(second);
+        }
+    }
+
+    @Test
+    void theStoredAndWireFormatsLoseNothing() {
+        Tampering encoded = new Tampering() {
+            @Override
+            public List<Message> heard(Message message) {
+                return List.of(Binary.decode(Binary.encode(message), Message.class));
+            }
+
+            @Override
+            public List<Answer> answered(Answer answer) {
+                return List.of(Binary.decode(Binary.encode(answer), Answer.class));
+            }
+
+            @Override
+            public Batch logged(Batch batch) {
+                return Binary.decode(Binary.encode(batch), Batch.class);
+            }
+        };
+        for (long seed = 1; seed <= 30; seed++) {
+            assertThat(new Simulation(seed).runWith(encoded, Invariant.class))
+                    .isEqualTo(new Simulation(seed).run(null));
+        }
+    }
+
+    @Test
+    void theFingerprintFollowsTheSeedsAndNotTheThreads() {
+        long alone = Campaign.run(1, 20, 1, done -> {}).fingerprint();
+        assertThat(Campaign.run(1, 20, 3, done -> {}).fingerprint()).isEqualTo(alone);
+        assertThat(Campaign.run(2, 20, 1, done -> {}).fingerprint()).isNotEqualTo(alone);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.CellLayout;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Watcher;
+import dev.tollgate.replay.world.Watchers;
+import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.simulation.invariants.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The three continents under every invariant, for a scenario to script. Its clients never end a lease. */
+final class Stage {
+    record Admitted(long at, Event.Admit event) {}
+
+    final Dice dice;
+    final Estate estate;
+    final World world;
+    final Scheduler scheduler;
+    final List<Admitted> admitted = new ArrayList<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+    private final List<Invariant> invariants;
+    private final Calls calls;
+
+    Stage(int cells, long seed) {
+        dice = new Dice(seed);
+        ClusterConfig charter =
+                ClusterConfig.found(ThreeContinents.TOPOLOGY, CellLayout.of(ThreeContinents.TOPOLOGY, cells, 3));
+        estate = new Estate(charter);
+        world = new World(estate, Policies.named(Policies.DEFAULT));
+        scheduler = world.scheduler();
+        calls = new Calls(world);
+        invariants = Invariant.all(world);
+        watchers.addAll(invariants);
+        watchers.add(new Watcher() {
+            @Override
+            public void recorded(int cell, Event event) {
+                if (event instanceof Event.Admit admit) {
+                    admitted.add(new Admitted(scheduler.now(), admit));
+                }
+            }
+        });
+        world.found(charter, new Watchers(watchers));
+        new Elections(world, dice).start();
+    }
+
+    void watch(Watcher watcher) {
+        watchers.add(watcher);
+    }
+
+    void runFor(double seconds) {
+        scheduler.runUntil(scheduler.now() + Scheduler.micros(seconds));
+    }
+
+    String anySite() {
+        return estate.site(dice.below(estate.siteCount())).name();
+    }
+
+    void submit(Query query) {
+        calls.repeat(
+                estate.siteIndex(QueryId.siteOf(query.id())),
+                estate.homeOf(query.id()),
+                new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS),
+                Answer.Recorded.class::isInstance);
+    }
+
+    long reserved(String resource) {
+        return world.groups().stream()
+                .mapToLong(group -> group.books().reserved()[estate.resourceIndex(resource)])
+                .sum();
+    }
+
+    /** Throws unless every query is decided, every lease ends, and one query can then take any whole resource. */
+    void checkRecovery() {
+        new EveryQueryEnds(world, calls).await();
+        new AllCapacityReturns(world, dice, calls).check();
+        runFor(1);
+        invariants.forEach(Invariant::checkAtRest);
+    }
+}

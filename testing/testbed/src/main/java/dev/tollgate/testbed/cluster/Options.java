@@ -1,0 +1,61 @@
+package dev.tollgate.testbed.cluster;
+
+import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.model.Topology;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is asked of {@link LocalCluster#up}. Null keeps what the folder has, or takes the default in a new one.
+ *
+ * @param cells by default, one for each region
+ * @param replicas in each cell: 3, the default, or 5
+ * @param agents at each site; by default 1
+ * @param workers in all, spread over the sites; by default none
+ * @param scale one byte of a query's data stands for this many; by default 1,000
+ * @param wan whether traffic between sites crosses the emulated WAN, as it does by default
+ * @param basePort the first port; by default a free range is picked
+ */
+public record Options(
+        @Nullable Topology topology,
+        @Nullable Integer cells,
+        @Nullable Integer replicas,
+        @Nullable Integer agents,
+        @Nullable Integer workers,
+        @Nullable Double scale,
+        @Nullable Boolean wan,
+        @Nullable Integer basePort) {
+    /** Starts a folder again as it was. */
+    public static final Options AS_BEFORE = new Options(null, null, null, null, null, null, null, null);
+
+    public static Options of(Topology topology) {
+        return new Options(topology, null, null, null, null, null, null, null);
+    }
+
+    Founding founding() {
+        return new Founding(cells, replicas);
+    }
+
+    public Options withCells(int count) {
+        return new Options(topology, count, replicas, agents, workers, scale, wan, basePort);
+    }
+
+    public Options withReplicas(int count) {
+        return new Options(topology, cells, count, agents, workers, scale, wan, basePort);
+    }
+
+    public Options withAgents(int count) {
+        return new Options(topology, cells, replicas, count, workers, scale, wan, basePort);
+    }
+
+    public Options withWorkers(int count) {
+        return new Options(topology, cells, replicas, agents, count, scale, wan, basePort);
+    }
+
+    public Options withScale(double bytes) {
+        return new Options(topology, cells, replicas, agents, workers, bytes, wan, basePort);
+    }
+
+    public Options withWan(boolean on) {
+        return new Options(topology, cells, replicas, agents, workers, scale, on, basePort);
+    }
+}

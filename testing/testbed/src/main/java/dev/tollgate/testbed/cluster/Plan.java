@@ -1,0 +1,90 @@
+package dev.tollgate.testbed.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.testbed.wan.WanConfig;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * {@code DIR/plan.json}: the choices from which every node's configuration follows.
+ *
+ * @param id marks this cluster's processes
+ * @param latest the founding charter, with the sites and links that have been added since
+ * @param basePort {@link #NO_PORT} until a range has been picked
+ */
+record Plan(
+        String id,
+        ClusterConfig founding,
+        ClusterConfig latest,
+        int agents,
+        int workers,
+        double scale,
+        boolean wan,
+        int basePort) {
+    static final int NO_PORT = 0;
+    private static final int MAX_AGENTS = 16;
+
+    Plan {
+        if (agents < 1 || agents > MAX_AGENTS) {
+            throw new InvalidInputException("agents", "is " + agents + ". Give 1 to " + MAX_AGENTS + ".");
+        }
+        Member.spread(workers, founding);
+        WanConfig.checkScale(scale);
+    }
+
+    static Plan found(Topology topology, Options options) {
+        ClusterConfig charter = options.founding().charter(topology);
+        return new Plan(
+                        UUID.randomUUID().toString(),
+                        charter,
+                        charter,
+                        1,
+                        0,
+                        WanConfig.DEFAULT_BULK_SCALE,
+                        true,
+                        NO_PORT)
+                .with(options);
+    }
+
+    /** Refuses what the replicas' logs would contradict. */
+    Plan with(Options options) {
+        Topology asked = options.topology();
+        if (asked != null
+                && !asked.equals(founding.topology())
+                && !extend(asked).equals(this)) {
+            throw new InvalidInputException(
+                    "--topology",
+                    "differs from this folder's cluster. Leave it out, add --extend, or use a new folder.");
+        }
+        options.founding().requireAgreement(founding);
+        return new Plan(
+                id,
+                founding,
+                latest,
+                requireNonNullElse(options.agents(), agents),
+                requireNonNullElse(options.workers(), workers),
+                requireNonNullElse(options.scale(), scale),
+                requireNonNullElse(options.wan(), wan),
+                requireNonNullElse(options.basePort(), basePort));
+    }
+
+    Plan extend(Topology edited) {
+        ClusterConfig amended = latest.amend(edited);
+        return amended.topology().equals(latest.topology())
+                ? this
+                : new Plan(id, founding, amended, agents, workers, scale, wan, basePort);
+    }
+
+    Plan at(int port) {
+        return new Plan(id, founding, latest, agents, workers, scale, wan, port);
+    }
+
+    List<Member> members() {
+        return Member.of(latest, site -> agents, Member.spread(workers, founding));
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tollgate.testbed.cluster;
+
+import dev.tollgate.deploy.ClusterFile;
+import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.deploy.Folders;
+import dev.tollgate.worker.Worker;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Starts and signals one cluster's processes. Each carries a mark in its arguments, so a reused pid is left alone. */
+final class Processes {
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
+    private static final Duration GRACE = Duration.ofSeconds(10);
+
+    private final ClusterFolder folder;
+    private final String clusterId;
+    /** A child does not show its mark until it has become the JVM. */
+    private final Map<Long, Process> children = new ConcurrentHashMap<>();
+
+    private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
+
+    private final Map<String, Worker> hosted = new ConcurrentHashMap<>();
+    private volatile boolean hostsWorkers;
+
+    Processes(ClusterFolder folder, String clusterId) {
+        this.folder = folder;
+        this.clusterId = clusterId;
+    }
+
+    void hostWorkers() {
+        hostsWorkers = true;
+    }
+
+    /** Returns the new pid. */
+    long start(Node node, Lifetime lifetime) throws IOException {
+        if (hostsWorkers && node.works()) {
+            hosted.put(node.name(), Worker.start(folder.config(node.name())));
+            return Node.NO_PID;
+        }
+        Files.createDirectories(folder.log(node.name()).getParent());
+        Files.createDirectories(folder.data(node.name()));
+        Folders.delete(folder.scratch(node.name())); // A killed replica leaves its unpacked native libraries.
+        Files.createDirectories(folder.scratch(node.name()));
+        ProcessBuilder builder = new ProcessBuilder(command(node, lifetime))
+                .directory(folder.root().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(folder.log(node.name()).toFile()));
+        if (lifetime == Lifetime.DETACHED) {
+            builder.redirectInput(new File("/dev/null"));
+        }
+        builder.environment().putAll(environments.getOrDefault(node.name(), Map.of()));
+        Process child = builder.start();
+        children.put(child.pid(), child);
+        return child.pid();
+    }
+
+    void setEnvironment(String node, Map<String, String> variables) {
+        environments.put(node, Map.copyOf(variables));
+    }
+
+    boolean running(Node node) {
+        return hosted.containsKey(node.name()) || find(node).isPresent();
+    }
+
+    /** Allows for a process that someone has only just signalled. */
+    boolean endsSoon(Node node) throws IOException, InterruptedException {
+        return Poll.until(Duration.ofSeconds(3), () -> !running(node));
+    }
+
+    /** SIGKILL. Returns once all have ended. */
+    void kill(Collection<Node> nodes) throws IOException, InterruptedException {
+        List<ProcessHandle> killed =
+                nodes.stream().flatMap(node -> find(node).stream()).toList();
+        killed.forEach(ProcessHandle::destroyForcibly);
+        nodes.stream()
+                .map(node -> hosted.remove(node.name()))
+                .filter(Objects::nonNull)
+                .forEach(Worker::close);
+        if (!awaitEnd(killed)) {
+            throw new IOException("some of the processes " + killed + " did not end when killed");
+        }
+    }
+
+    /** SIGTERM, and SIGKILL for those that take too long. */
+    void stop(Collection<Node> nodes) throws IOException, InterruptedException {
+        List<ProcessHandle> stopped =
+                nodes.stream().flatMap(node -> find(node).stream()).toList();
+        stopped.forEach(ProcessHandle::destroy);
+        signal("CONT", nodes);
+        awaitEnd(stopped);
+        kill(nodes);
+    }
+
+    /** Java sends only TERM and KILL. A process that has just ended is no fault. */
+    void signal(String name, Collection<Node> nodes) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", name));
+        nodes.stream().filter(this::running).forEach(node -> command.add(Long.toString(node.pid())));
+        new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .waitFor();
+    }
+
+    private Optional<ProcessHandle> find(Node node) {
+        Process child = children.get(node.pid());
+        if (child != null && child.isAlive()) {
+            return Optional.of(child.toHandle());
+        }
+        return ProcessHandle.of(node.pid())
+                .filter(process -> process.info().commandLine().orElse("").contains(mark(node) + " "));
+    }
+
+    private List<String> command(Node node, Lifetime lifetime) throws IOException {
+        List<String> command = new ArrayList<>();
+        if (Files.isExecutable(SETSID)) {
+            command.add(SETSID.toString());
+        }
+        command.add(Jvm.java());
+        command.add(mark(node)); // First, since Java reads only the start of a long command line.
+        command.add("-D" + Lifetime.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
+        command.add("-Djava.io.tmpdir=" + folder.scratch(node.name()));
+        List<Node> serving = ClusterFile.read(folder.root()).serving();
+        long replicas =
+                serving.stream().filter(one -> one.role().equals("replica")).count();
+        command.addAll(Jvm.arguments(node.role(), replicas));
+        command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
+        command.addAll(List.of("--config", folder.config(node.name()).toString()));
+        if (node.serves() && !Jvm.affordsRehearsals(serving.size())) {
+            command.add("--no-rehearsal");
+        }
+        return command;
+    }
+
+    private String mark(Node node) {
+        return "-Dtollgate.node=" + node.name() + "@" + clusterId;
+    }
+
+    private static boolean awaitEnd(List<ProcessHandle> processes) throws IOException, InterruptedException {
+        return Poll.until(GRACE, () -> processes.stream().allMatch(Processes::ended));
+    }
+
+    /** An orphan that nobody reaps, as in many containers, counts as alive for ever. It has one thread and no files. */
+    private static boolean ended(ProcessHandle process) {
+        String[] threads = new File("/proc/" + process.pid() + "/task").list();
+        return !process.isAlive()
+                || (threads != null
+                        && threads.length == 1
+                        && process.info().command().isEmpty());
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tollgate.testbed.cluster;
+
+import static dev.tollgate.testbed.cluster.LocalCluster.WAN;
+
+import dev.tollgate.deploy.ClusterFile;
+import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.transport.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.Collectors;
+
+/** Writes a cluster's files. They are written anew on every {@code up}, so a stopped cluster's folder can be moved. */
+final class Setup {
+    private static final int FIRST_PORT = 1024;
+    private static final int LAST_PORT = 65_535;
+
+    private final ClusterFolder folder;
+
+    private Setup(ClusterFolder folder) {
+        this.folder = folder;
+    }
+
+    static Plan write(ClusterFolder folder, Options options) throws IOException, InterruptedException {
+        Setup setup = new Setup(folder);
+        Plan founding = Files.exists(folder.planFile()) ? null : setup.found(options);
+        Files.createDirectories(folder.root());
+        return folder.locked(() -> founding != null && !Files.exists(folder.planFile())
+                ? setup.writeFiles(setup.withFreePorts(founding, options))
+                : setup.resume(options));
+    }
+
+    /** Running nodes keep their ports and read their new peers. The emulator is stopped, to start with the new links. */
+    static void extend(ClusterFolder folder, Topology edited) throws IOException, InterruptedException {
+        Plan before = readPlan(folder);
+        Plan plan = before.extend(edited);
+        if (!plan.equals(before)) {
+            Setup setup = new Setup(folder);
+            folder.locked(() -> {
+                new Processes(folder, plan.id())
+                        .kill(setup.listed().stream()
+                                .filter(node -> node.role().equals(WAN))
+                                .toList());
+                return setup.writeFiles(plan);
+            });
+        }
+    }
+
+    static Plan readPlan(ClusterFolder folder) throws IOException {
+        if (!Files.exists(folder.planFile())) {
+            throw ClusterFile.noCluster(folder.root());
+        }
+        return Documents.read(folder.planFile(), Plan.class);
+    }
+
+    private Plan found(Options options) {
+        Topology topology = options.topology();
+        if (topology == null) {
+            throw ClusterFile.noCluster(folder.root());
+        }
+        return Plan.found(topology, options);
+    }
+
+    private Plan resume(Options options) throws IOException {
+        Plan before = readPlan(folder);
+        Plan plan = before.with(options);
+        if (listed().stream().noneMatch(new Processes(folder, plan.id())::running)) {
+            return writeFiles(withFreePorts(plan, options));
+        }
+        if (!plan.equals(before)) {
+            throw new InvalidInputException(
+                    "",
+                    "--wan, --agents, --workers, --scale and --base-port cannot change while nodes run. First run: tollgate down");
+        }
+        return plan;
+    }
+
+    private Plan withFreePorts(Plan plan, Options options) throws IOException {
+        int count = wiring(plan.at(FIRST_PORT)).portCount();
+        int base = plan.basePort();
+        if (options.basePort() == null) {
+            boolean usable =
+                    base != Plan.NO_PORT && Ports.firstTaken(base, count).isEmpty();
+            return usable ? plan : plan.at(Ports.freeRange(count));
+        }
+        if (base < FIRST_PORT || base > LAST_PORT + 1 - count) {
+            throw new InvalidInputException(
+                    "--base-port", "is " + base + ". Give " + FIRST_PORT + " to " + (LAST_PORT + 1 - count) + ".");
+        }
+        OptionalInt taken = Ports.firstTaken(base, count);
+        if (taken.isPresent()) {
+            throw new InvalidInputException(
+                    "--base-port",
+                    "the cluster needs ports " + base + " to " + (base + count - 1) + ", and " + taken.getAsInt()
+                            + " is in use. Give another, or leave it out.");
+        }
+        return plan;
+    }
+
+    private Plan writeFiles(Plan plan) throws IOException {
+        Wiring wiring = wiring(plan);
+        List<Node> nodes = new ArrayList<>();
+        List<Member> members = plan.members();
+        for (int i = 0; i < members.size(); i++) {
+            NodeConfig config = wiring.nodes().get(i);
+            Member member = members.get(i);
+            ClusterFolder.replace(folder.config(member.name()), config);
+            nodes.add(Node.notStarted(member, "http://" + config.listen().http(), dataDir(member.name())));
+        }
+        if (plan.wan()) {
+            ClusterFolder.replace(folder.config(WAN), wiring.wan());
+            String url = "http://" + wiring.wan().control();
+            nodes.add(new Node(WAN, WAN, "", "", Node.NO_PID, url, dataDir(WAN)));
+        }
+        Map<String, Long> pids = listed().stream().collect(Collectors.toMap(Node::name, Node::pid));
+        nodes.replaceAll(node -> node.withPid(pids.getOrDefault(node.name(), Node.NO_PID)));
+        ClusterFolder.replace(folder.clusterFile(), new ClusterFile(nodes));
+        ClusterFolder.replace(folder.planFile(), plan);
+        return plan;
+    }
+
+    private String dataDir(String node) {
+        return folder.data(node).toString();
+    }
+
+    private List<Node> listed() throws IOException {
+        return Files.exists(folder.clusterFile())
+                ? ClusterFile.read(folder.root()).nodes()
+                : List.of();
+    }
+
+    private Wiring wiring(Plan plan) {
+        return new Wiring(plan, folder, Wiring.MANY_LOOPBACK_HOSTS);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tollgate.testbed.cluster;
+
+import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.model.Estate;
+import dev.tollgate.testbed.wan.Addresses;
+import dev.tollgate.testbed.wan.Gate;
+import dev.tollgate.testbed.wan.WanConfig;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.NodeConfig.Listen;
+import dev.tollgate.transport.NodeConfig.Peer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gives every node its ports, and every site the gates by which it reaches the nodes of other sites. */
+final class Wiring {
+    /** Linux has all of 127/8 on loopback, so a gate needs no port of its own. macOS has only 127.0.0.1. */
+    static final boolean MANY_LOOPBACK_HOSTS = Ports.free("127.1.0.1", 0);
+
+    private final Plan plan;
+    private final Estate estate;
+    private final boolean manyHosts;
+    private final Map<Member, Listen> listens = new LinkedHashMap<>();
+    private final Map<Crossing, Gate> gates = new LinkedHashMap<>();
+    private final List<NodeConfig> nodes = new ArrayList<>();
+    private final String wanControl;
+    private int portCount;
+
+    private record Crossing(String fromSite, String target, Gate.Kind kind) {}
+
+    Wiring(Plan plan, ClusterFolder folder, boolean manyHosts) {
+        this.plan = plan;
+        this.estate = new Estate(plan.latest());
+        this.manyHosts = manyHosts;
+        wanControl = nextAddress();
+        for (Member member : plan.members()) {
+            listens.put(
+                    member,
+                    new Listen(
+                            nextAddress(),
+                            nextAddress(),
+                            member.replica() ? nextAddress() : null,
+                            member.worker() ? nextAddress() : null));
+        }
+        listens.forEach((member, listen) -> nodes.add(configure(member, listen, folder)));
+    }
+
+    /** In the order of the plan's members. */
+    List<NodeConfig> nodes() {
+        return nodes;
+    }
+
+    WanConfig wan() {
+        return new WanConfig(wanControl, estate.topology(), plan.scale(), List.copyOf(gates.values()));
+    }
+
+    int portCount() {
+        return portCount;
+    }
+
+    private NodeConfig configure(Member member, Listen listen, ClusterFolder folder) {
+        return new NodeConfig(
+                member.name(),
+                member.role(),
+                member.site(),
+                member.replicaOf(),
+                member.replica() ? folder.data(member.name()).toString() : null,
+                listen,
+                plan.founding(),
+                listens.keySet().stream()
+                        .filter(other -> talks(member, other))
+                        .map(other -> peer(member, other))
+                        .toList(),
+                null);
+    }
+
+    /** Agents talk to one another only over a link. Leaving out the other pairs saves most of a large estate's gates. */
+    private boolean talks(Member from, Member to) {
+        if (from.worker() || to.worker()) {
+            return from.callsAboutWork(to, estate);
+        }
+        return !from.equals(to) && (!plan.wan() || from.replica() || to.replica() || from.linkedTo(to, estate));
+    }
+
+    private Peer peer(Member from, Member to) {
+        Listen listen = Objects.requireNonNull(listens.get(to));
+        if (from.worker()) {
+            String bulk = reach(from, to, Objects.requireNonNull(listen.bulk()), Gate.Kind.BULK);
+            return new Peer(to.name(), to.role(), to.site(), null, listen.mesh(), null, null, bulk);
+        }
+        @Nullable String raft = from.sharesLogWith(to) ? listen.raft() : null;
+        boolean overLink = !from.site().equals(to.site()) && (!plan.wan() || from.linkedTo(to, estate));
+        return new Peer(
+                to.name(),
+                to.role(),
+                to.site(),
+                to.replicaOf(),
+                reach(from, to, listen.mesh(), Gate.Kind.ROUTED),
+                raft == null ? null : reach(from, to, raft, Gate.Kind.ROUTED),
+                overLink ? reach(from, to, listen.mesh(), Gate.Kind.PINNED) : null);
+    }
+
+    private String reach(Member from, Member to, String target, Gate.Kind kind) {
+        if (!plan.wan() || from.site().equals(to.site())) {
+            return target;
+        }
+        return gates.computeIfAbsent(
+                        new Crossing(from.site(), target, kind),
+                        crossing -> new Gate(gateAddress(crossing), target, from.site(), to.site(), kind))
+                .listen();
+    }
+
+    /** The target's own port, at a host that names the calling site and the kind of traffic. */
+    private String gateAddress(Crossing crossing) {
+        if (!manyHosts) {
+            return nextAddress();
+        }
+        int site = estate.siteIndex(crossing.fromSite());
+        int kind = switch (crossing.kind()) {
+            case ROUTED -> 1;
+            case PINNED -> 2;
+            case BULK -> 3;
+        };
+        return "127." + (1 + site / 256) + "." + site % 256 + "." + kind + ":"
+                + Addresses.parse(crossing.target()).getPort();
+    }
+
+    private String nextAddress() {
+        return Ports.HOST + ":" + (plan.basePort() + portCount++);
+    }
+}

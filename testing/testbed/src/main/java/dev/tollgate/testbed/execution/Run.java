@@ -1,0 +1,145 @@
+package dev.tollgate.testbed.execution;
+
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.worker.Note;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One query on the workers. Only the driver's loop calls it, but any thread may cancel {@link #outcome}. */
+final class Run {
+    /** A deadline is passed on once it has moved by this part of what is left of it. */
+    private static final int WORTH_TELLING = 10;
+
+    final String key = UUID.randomUUID().toString();
+    final CompletableFuture<Optional<Actual>> outcome = new CompletableFuture<>();
+    private final long startMs = Monotonic.millis();
+    private final TraceLine line;
+    private final Placement placement;
+    private final Supplier<Duration> lease;
+    private final Assignment assignment;
+    private final Receipts receipts;
+    private final Scorecard scorecard;
+    private long deadlineMs;
+    private int handsDone;
+    private boolean ended;
+
+    Run(TraceLine line, Placement placement, Supplier<Duration> lease, Assignment assignment, Scorecard scorecard) {
+        this.line = line;
+        this.placement = placement;
+        this.lease = lease;
+        this.assignment = assignment;
+        this.scorecard = scorecard;
+        receipts = new Receipts(assignment.streams());
+    }
+
+    /**
+     * The running time on an idle estate. A query keeps to its reserved rates there too, so one that crosses a link
+     * takes at least its planned duration.
+     */
+    static double idleS(TraceLine line, Placement placement) {
+        boolean crosses = placement.reserved().kbps().values().stream().anyMatch(kbps -> kbps > 0);
+        return crosses ? Math.max(line.runsS(), line.query().durationS()) : line.runsS();
+    }
+
+    void start() {
+        try {
+            placement.parts().forEach(assignment::deal);
+        } catch (NoSuchElementException noWorker) {
+            fail(String.valueOf(noWorker.getMessage()));
+            return;
+        }
+        deadlineMs = leaseEndMs();
+        assignment.forEachJob(
+                key, (hand, job) -> hand.connection.send(new Note.Start(job, hand.onItsClock(deadlineMs))));
+    }
+
+    /** Notices a lost worker, and passes a renewal on. */
+    void watch() {
+        long renewedMs = leaseEndMs();
+        if (lostAWorker()) {
+            fail("a worker was lost");
+        } else if (!ended && renewedMs - deadlineMs > Math.max(1, (deadlineMs - Monotonic.millis()) / WORTH_TELLING)) {
+            deadlineMs = renewedMs;
+            assignment.hands().forEach(hand -> hand.connection.send(new Note.Extend(key, hand.onItsClock(renewedMs))));
+        }
+    }
+
+    void hear(Note.Progress progress) {
+        Receipts.Fault fault = null;
+        if (progress instanceof Note.Sent sent) {
+            fault = receipts.note(sent);
+        } else if (progress instanceof Note.Arrived arrived) {
+            fault = receipts.note(arrived);
+        } else if (progress instanceof Note.Failed failed) {
+            fail(failed.why());
+        } else {
+            handsDone++;
+        }
+        if (fault != null) {
+            scorecard.fault(fault);
+            fail(fault.text);
+        } else if (handsDone == assignment.hands().size() && receipts.complete() && end(true)) {
+            scorecard.finished(elapsedS(), idleS(line, placement));
+            outcome.complete(Optional.of(actual()));
+        }
+    }
+
+    /** The lease is lost, or the load is ending. */
+    void stop(boolean leaseLost) {
+        if (leaseLost) {
+            fail("the lease was lost");
+        } else if (end(false)) {
+            scorecard.stopped(elapsedS(), idleS(line, placement));
+            outcome.cancel(false);
+        }
+    }
+
+    private void fail(String why) {
+        String cause = lostAWorker() ? "a worker was lost" : why;
+        if (end(false)) {
+            scorecard.failed(cause);
+            outcome.completeExceptionally(new IOException(cause));
+        }
+    }
+
+    /** True the first time only. */
+    private boolean end(boolean whole) {
+        if (ended) {
+            return false;
+        }
+        ended = true;
+        assignment.hands().forEach(hand -> hand.connection.send(new Note.Stop(key)));
+        assignment.release();
+        double durationS = line.query().durationS();
+        scorecard.moved(placement, whole ? durationS : Math.min(durationS, elapsedS()), receipts);
+        return true;
+    }
+
+    private boolean lostAWorker() {
+        return assignment.hands().stream().anyMatch(hand -> hand.connection.closed());
+    }
+
+    private long leaseEndMs() {
+        return Monotonic.millis() + lease.get().toMillis();
+    }
+
+    private double elapsedS() {
+        return (Monotonic.millis() - startMs) / 1e3;
+    }
+
+    private Actual actual() {
+        var inputs = line.query().inputs();
+        return new Actual(
+                inputs.stream().mapToDouble(Input::gb).sum(),
+                inputs.stream().mapToDouble(Input::cores).sum() * line.runsS());
+    }
+}

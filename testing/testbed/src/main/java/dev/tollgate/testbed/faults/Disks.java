@@ -1,0 +1,81 @@
+package dev.tollgate.testbed.faults;
+
+import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.deploy.Folders;
+import dev.tollgate.testbed.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Copies replicas' folders, and damages those of stopped replicas. */
+final class Disks {
+    /** What a replica finds when it comes back. */
+    enum Damage {
+        OLD,
+        EMPTY,
+        /** The log ends in the middle of a record, some acknowledged records too early. */
+        TORN
+    }
+
+    private static final int MOST_BYTES_TORN = 20_000;
+
+    private final LocalCluster cluster;
+    private final Random random;
+
+    Disks(LocalCluster cluster, Random random) {
+        this.cluster = cluster;
+        this.random = random;
+    }
+
+    /** As a snapshot of its volume would. This is the copy that {@link Damage#OLD} puts back. */
+    void backUp(Node replica) throws IOException, InterruptedException {
+        cluster.pause(replica.name());
+        try {
+            copy(Path.of(replica.dataDir()), backup(replica));
+        } finally {
+            cluster.resume(replica.name());
+        }
+    }
+
+    void damage(Node replica, Damage damage) throws IOException {
+        Path data = Path.of(replica.dataDir());
+        switch (damage) {
+            case OLD -> copy(backup(replica), data);
+            case EMPTY -> Folders.delete(data);
+            case TORN -> tear(data);
+        }
+    }
+
+    private void tear(Path data) throws IOException {
+        try (Stream<Path> files = Files.walk(data)) {
+            for (Path segment : files.filter(
+                            file -> String.valueOf(file.getFileName()).startsWith("log_inprogress"))
+                    .toList()) {
+                byte[] bytes = Files.readAllBytes(segment);
+                int written = bytes.length;
+                while (written > 0 && bytes[written - 1] == 0) {
+                    written--;
+                }
+                Arrays.fill(bytes, Math.max(0, written - 1 - random.nextInt(MOST_BYTES_TORN)), written, (byte) 0);
+                Files.write(segment, bytes);
+            }
+        }
+    }
+
+    private Path backup(Node replica) {
+        return cluster.dir().resolve("backups").resolve(replica.name());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        Folders.delete(to);
+        Files.createDirectories(to.resolve("..").normalize());
+        try (Stream<Path> tree = Files.walk(from)) {
+            for (Path path : tree.toList()) {
+                Files.copy(path, to.resolve(from.relativize(path)));
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tollgate.testbed.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.deploy.Hosts;
+import dev.tollgate.deploy.Kit;
+import dev.tollgate.deploy.Seat;
+import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.testbed.cluster.Ports;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import dev.tollgate.worker.Worker;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Workers as {@code configure} sets them up, with a loopback address in place of each machine. */
+@EnabledOnOs(OS.LINUX)
+class DeployedWorkersTest {
+    private final List<Worker> workers = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        workers.forEach(Worker::close);
+    }
+
+    @Test
+    @Timeout(120)
+    void theyServeOnlyThoseWhoShowACertificateOfTheCluster(@TempDir Path kit) throws Exception {
+        Hosts hosts = new Hosts(
+                Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")), Map.of());
+        List<Seat> seats = Kit.write(
+                        kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null))
+                .toStart()
+                .stream()
+                .filter(seat -> seat.member().worker())
+                .toList();
+        for (Seat seat : seats) {
+            workers.add(Worker.start(kit.resolve("hosts/" + seat.host() + "/" + seat.name() + ".json")));
+        }
+        NodeConfig agent = ConfigFile.read(kit.resolve("hosts/127.0.2.3/c-agent-1.json"));
+        try (Tls tls = new Tls(Objects.requireNonNull(agent.security()))) {
+            Chain.callRoll(agent, tls);
+            for (int offset = 1; offset <= 2; offset++) {
+                assertThat(letsIn(seats.get(0), offset, tls, tls.keyManager())).isTrue();
+                assertThat(letsIn(seats.get(0), offset, tls)).isFalse();
+            }
+        }
+
+        try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
+            driver.run(Chain.query(10, 0.3, 0.3), Chain.PLACEMENT, () -> Duration.ofSeconds(30), () -> false)
+                    .join();
+            assertThat(driver.figures().bytesMoved()).isEqualTo(Chain.BYTES);
+            assertThat(driver.figures().streamsChecked())
+                    .as("the part is shared between c's two workers")
+                    .isEqualTo(4);
+        }
+    }
+
+    /** A worker says nothing until it is spoken to, so a connection that it keeps is silent. */
+    private static boolean letsIn(Seat seat, int portOffset, Tls trusted, KeyManager... keys) throws Exception {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys, new TrustManager[] {trusted.trustManager()}, null);
+        try (Socket socket = context.getSocketFactory().createSocket(seat.host(), seat.port() + portOffset)) {
+            socket.getOutputStream().write(0);
+            socket.setSoTimeout(keys.length == 0 ? 30_000 : 300);
+            return socket.getInputStream().read() >= 0;
+        } catch (SocketTimeoutException kept) {
+            return true;
+        } catch (IOException refused) {
+            return false;
+        }
+    }
+}

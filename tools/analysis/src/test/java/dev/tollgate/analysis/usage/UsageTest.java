@@ -1,0 +1,110 @@
+package dev.tollgate.analysis.usage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class UsageTest {
+    private static final List<Event> HISTORY = List.of(
+            new Event.Amend(1, hour(0), ClusterConfig.found(topology(0.25))),
+            admit("q1", "red", 1, 8 * 0.25 + 8 * 0.5),
+            new Event.Reject(
+                    3,
+                    hour(2),
+                    "q2",
+                    query("q2", "blue"),
+                    new Decision.Rejection(
+                            "q2", "congested", true, null, List.of(new Decision.Blocker("a>b", 2, 1)), "")),
+            new Event.Release(4, hour(3), "q1", Lease.State.COMPLETED, new Actual(null, 7200.0)),
+            new Event.Amend(5, hour(4), ClusterConfig.found(topology(1))),
+            admit("q3", "blue", 5, 8 * 1 + 8 * 0.5));
+
+    @Test
+    void sumsByTenantAndBillsEachLinkAtThePriceOfItsTime() {
+        Usage usage = usage(0, 6);
+        assertThat(usage.rows(Grouping.TENANT))
+                .containsExactly(
+                        new UsageRow("tenant", "blue", null, 1, 1, 4, 16, 12, null, null, Map.of("congested", 1L)),
+                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of()));
+        assertThat(usage.rows(Grouping.LINK))
+                .containsExactly(
+                        new UsageRow("link", null, "a>b", 2, 1, 0, 16, 10, null, null, Map.of("congested", 1L)),
+                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of()));
+        assertThat(usage.rows(Grouping.SITE))
+                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of()));
+    }
+
+    @Test
+    void adjoiningRangesAddUpInEveryGrouping() {
+        for (Grouping by : Grouping.values()) {
+            assertThat(total(0, 6, by, UsageRow::usd)).isCloseTo(18, within(1e-9));
+            for (int cut = 1; cut < 6; cut++) {
+                for (ToDoubleFunction<UsageRow> figure : List.<ToDoubleFunction<UsageRow>>of(
+                        UsageRow::usd, UsageRow::coreHours, UsageRow::admitted, UsageRow::refused)) {
+                    assertThat(total(0, cut, by, figure) + total(cut, 6, by, figure))
+                            .isCloseTo(total(0, 6, by, figure), within(1e-9));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aTenantsNameStaysText() throws IOException {
+        List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
+                .map(name -> new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of()))
+                .toList();
+        assertThat(UsageText.csv(rows))
+                .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");
+        assertThat(UsageText.table(Grouping.TENANT, rows)).hasLineCount(5).doesNotContain("\033");
+    }
+
+    private static double total(int from, int to, Grouping by, ToDoubleFunction<UsageRow> figure) {
+        return usage(from, to).rows(by).stream().mapToDouble(figure).sum();
+    }
+
+    private static Usage usage(int from, int to) {
+        Usage usage = new Usage(hour(from), hour(to));
+        HISTORY.forEach(usage::add);
+        usage.endHistory();
+        return usage;
+    }
+
+    private static Event admit(String id, String tenant, int hour, double usd) {
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "c", List.of("a", "b", "c"), List.of("c"))),
+                new Placement.Reserved(Map.of("c", 4000L), Map.of("a>b", 1L, "b>c", 1L)),
+                usd);
+        return new Event.Admit(0, hour(hour), id, query(id, tenant), new Decision.Admission(id, placement, 0, 1));
+    }
+
+    private static Query query(String id, String tenant) {
+        return Query.of(id, 60, List.of(Input.of(List.of("a"), 8, 4))).withTenant(tenant);
+    }
+
+    private static Topology topology(double firstUsdPerGb) {
+        return new Topology(
+                List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8)),
+                List.of(new Link("a", "b", 10, firstUsdPerGb, 5), new Link("b", "c", 10, 0.5, 5)));
+    }
+
+    private static Instant hour(int hour) {
+        return Instant.ofEpochSecond(3600L * hour);
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tollgate.cli;
+
+import dev.tollgate.deploy.Hosts;
+import dev.tollgate.deploy.Kit;
+import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "configure",
+        description = "Writes each real machine's configuration, certificates and tokens. Run it again after adding a"
+                + " site or replacing a host.")
+@SuppressWarnings("NullAway.Init")
+final class ConfigureCommand implements Callable<Integer> {
+    @Option(names = "--topology", required = true, paramLabel = "FILE", description = "Sites and links.")
+    private Path topology;
+
+    @Option(names = "--hosts", required = true, paramLabel = "FILE", description = "Each site's machines.")
+    private Path hosts;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "Keep it: it holds the secrets.")
+    private Path out;
+
+    @Mixin
+    private final ClusterShape shape = new ClusterShape();
+
+    @Option(names = "--port", paramLabel = "P", description = "The first port on each host. Default: 7400.")
+    private @Nullable Integer port;
+
+    @Option(names = "--data-dir", paramLabel = "DIR", description = "On each host. Default: /var/lib/tollgate.")
+    private @Nullable String dataDir;
+
+    @Override
+    public Integer call() throws IOException, GeneralSecurityException {
+        Kit.Changes changes = Kit.write(
+                out,
+                new Kit.Order(
+                        Documents.read(topology, Topology.class),
+                        Documents.read(hosts, Hosts.class),
+                        new Founding(shape.cells, shape.replicas),
+                        shape.workers,
+                        port,
+                        dataDir));
+        changes.toStop().forEach(seat -> System.out.println("stop  " + seat.host() + " " + seat.name()));
+        changes.changedHosts()
+                .forEach(host -> System.out.println(
+                        "copy  " + host + " " + out.resolve("hosts").resolve(host)));
+        changes.toStart().forEach(seat -> System.out.println("start " + seat.host() + " " + seat.name()));
+        System.err.println(out + " is up to date. " + changes.changedHosts().size() + " hosts have new files.");
+        return 0;
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tollgate.cli;
+
+import dev.tollgate.placement.Policy;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.server.DurableReplica;
+import dev.tollgate.server.Node;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.worker.Worker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = "Runs one replica, agent or worker until it is stopped. It logs to standard output.")
+@SuppressWarnings("NullAway.Init")
+final class NodeCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's configuration.")
+    Path config;
+
+    @Option(names = "--policy", paramLabel = "NAME", description = "How a replica prices and places queries.")
+    String policy = Policies.DEFAULT;
+
+    @Option(names = "--no-rehearsal", description = "Spends no processor time on compiling code ahead of its use.")
+    boolean noRehearsal;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.transport.Connection", "info");
+        System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.worker", "info");
+        NodeConfig.Role role = ConfigFile.read(config).role();
+        if (role == NodeConfig.Role.WORKER) {
+            Runtime.getRuntime().addShutdownHook(new Thread(Worker.start(config)::close, "stop"));
+            Thread.currentThread().join();
+        }
+        Policy chosen = Policies.named(policy);
+        // On a single core, it would only hold up the start.
+        if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
+            JitWarmup.start(role, chosen);
+        }
+        try (Node node = Node.start(config, DurableReplica.deciding(chosen))) {
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            node.stopped().join();
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tollgate.cli;
+
+import dev.tollgate.analysis.report.Recording;
+import dev.tollgate.analysis.report.Report;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.TraceReader;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.DecisionFile;
+import dev.tollgate.replay.Replay;
+import dev.tollgate.replay.ReplayObserver;
+import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.replay.ReplaySummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "replay", description = "Runs the cluster's own decision code over a trace, in virtual time.")
+final class ReplayCommand implements Callable<Integer> {
+    @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The estate, in YAML or JSON.")
+    Path topology = Path.of("");
+
+    @Option(names = "--trace", required = true, paramLabel = "FILE", description = "The queries, in JSON Lines.")
+    Path trace = Path.of("");
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Gets one decision a line.")
+    @Nullable
+    Path out;
+
+    @Option(
+            names = "--policy",
+            paramLabel = "NAME",
+            description = "How to price and place: tollgate, or a baseline such as cheapest.")
+    String policy = Policies.DEFAULT;
+
+    @Option(names = "--cells", paramLabel = "N", description = "How many cells, if not one for each region.")
+    @Nullable
+    Integer cells;
+
+    @Option(names = "--report", paramLabel = "FILE", description = "Gets a web page that compares policies.")
+    @Nullable
+    Path report;
+
+    @Option(names = "--compare", split = ",", paramLabel = "NAME", description = "The report's other policies.")
+    List<String> compared = List.of(Policies.DEFAULT, "cheapest", "balance", "local");
+
+    @Override
+    public Integer call() throws IOException {
+        Topology estate = Documents.read(topology, Topology.class);
+        List<Path> taken = new ArrayList<>(List.of(trace, topology));
+        if (out != null) {
+            OutputFiles.checkApart("--out", out, taken);
+            taken.add(out);
+        }
+        if (report == null) {
+            replay(estate, UnaryOperator.identity());
+        } else {
+            OutputFiles.checkApart("--report", report, taken);
+            Files.writeString(report, compare(estate).html());
+            System.out.println("report    " + report);
+        }
+        return 0;
+    }
+
+    private Report compare(Topology estate) throws IOException {
+        Map<String, ReplayOptions> rivals = new LinkedHashMap<>();
+        compared.forEach(name -> rivals.put(name, options(name)));
+        rivals.remove(policy);
+        Comparison comparison = new Comparison(estate, TraceReader.readAll(trace));
+        Recording recording = comparison.newRecording();
+        ReplaySummary summary = replay(estate, file -> Comparison.into(recording, file));
+        return comparison.report(String.valueOf(trace.getFileName()), recording.finish(policy, summary), rivals);
+    }
+
+    private ReplaySummary replay(Topology estate, UnaryOperator<ReplayObserver> around) throws IOException {
+        ReplayOptions options = options(policy);
+        try (DecisionFile file = out == null ? null : new DecisionFile(out)) {
+            ReplayObserver observer = withProgress(file == null ? ReplayObserver.NONE : file);
+            ReplaySummary summary = Replay.run(estate, trace, options, around.apply(observer));
+            if (file != null) {
+                file.finish();
+            }
+            System.out.print(summary.describe());
+            return summary;
+        }
+    }
+
+    private ReplayOptions options(String name) {
+        return ReplayOptions.of(Policies.named(name)).withCells(cells);
+    }
+
+    private static ReplayObserver withProgress(ReplayObserver file) {
+        Progress progress = new Progress();
+        return new ReplayObserver() {
+            private long count;
+
+            @Override
+            public void decided(TraceLine line, Decision decision, double atS) {
+                file.decided(line, decision, atS);
+                count++;
+                if (progress.isDue()) {
+                    System.err.printf("%,d queries decided, up to at_s %,.0f%n", count, atS);
+                }
+            }
+        };
+    }
+}

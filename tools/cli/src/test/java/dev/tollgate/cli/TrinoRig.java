@@ -1,0 +1,273 @@
+package dev.tollgate.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Topology;
+import dev.tollgate.testbed.cluster.LocalCluster;
+import dev.tollgate.testbed.cluster.Options;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Runs examples/trino on loopback: Tollgate, the router, PostgreSQL, the gateway, and a Trino server at each site. */
+final class TrinoRig implements AutoCloseable {
+    static final Path EXAMPLE = Launch.HOME.resolve("examples/trino");
+    static final int LEASE_S = 24;
+    static final int START_TIMEOUT_S = 12;
+
+    private static final Path DOWNLOADS = Launch.HOME.resolve("tools/cli/target/trino");
+    private static final Path SERVER = DOWNLOADS.resolve("trino-server-476");
+    private static final Pattern EXAMPLE_PORT = Pattern.compile("\\b(8080|8081|8082|7450|5432)\\b");
+    private static final Map<String, String> SITE_PORTS = Map.of("fra", "8081", "iad", "8082");
+
+    /** PBKDF2, in the form of Trino's password file. */
+    private static final String HASH_OF_SECRET = "1000:0123456789abcdef:b5534dd1507108ce591e5c2a9392f428d4c1ad8e";
+
+    /** The events of iad, which all come here and so are lost to the router. */
+    final List<String> divertedEvents = new CopyOnWriteArrayList<>();
+
+    final Path folder;
+    LocalCluster cluster;
+    Launch router;
+
+    private final Map<String, String> ports = new HashMap<>();
+    private final List<Launch> launches = new ArrayList<>();
+    private final HttpServer sink = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+    TrinoRig(Path folder) throws IOException {
+        this.folder = folder;
+    }
+
+    void start() throws IOException, InterruptedException {
+        pickPorts();
+        launch(folder, EXAMPLE.resolve("make-certificates"), "localhost").expect(0);
+        startSink();
+        if (!Files.exists(SERVER)) {
+            launch(folder, "tar", "xzf", DOWNLOADS.resolve("trino-server.tar.gz"), "-C", DOWNLOADS)
+                    .expect(0);
+        }
+        List<Launch> servers = List.of(startTrino("fra"), startTrino("iad"), startGateway());
+        Topology topology = Documents.read(EXAMPLE.resolve("topology.yaml"), Topology.class);
+        cluster = LocalCluster.up(
+                folder.resolve("cluster"), Options.of(topology).withCells(1).withWan(false));
+        for (Launch server : servers) {
+            server.awaitOutput("SERVER STARTED");
+        }
+        String secureFra = "https://localhost:" + ports.get("8443");
+        Files.writeString(folder.resolve("catalog.yaml"), example("catalog.yaml"));
+        Files.writeString(
+                folder.resolve("router.yaml"),
+                example("router.yaml")
+                        .replace(
+                                trino("fra") + "\"",
+                                secureFra + "\", password_file: password, authority: tls/authority.pem")
+                        .replace("lease_s: 60", "lease_s: " + LEASE_S)
+                        .replace("start_timeout_s: 75", "start_timeout_s: " + START_TIMEOUT_S));
+        startRouter();
+    }
+
+    void startRouter() throws IOException, InterruptedException {
+        router = Launch.tollgate(folder, "trino-router", "--config", "router.yaml", "--dir", cluster.dir());
+        launches.add(router);
+        router.awaitOutput("The cluster at fra answers");
+        router.awaitOutput("The cluster at iad answers");
+    }
+
+    URI gateway() {
+        return URI.create("http://localhost:" + ports.get("8080"));
+    }
+
+    URI trino(String site) {
+        return URI.create("http://localhost:" + ports.get(SITE_PORTS.get(site)));
+    }
+
+    URI routerUrl() {
+        return URI.create("https://localhost:" + ports.get("7450"));
+    }
+
+    /** The gateway's entry for a site's cluster. */
+    String backend(String site) throws IOException {
+        return example("backend.json", site).replace("fra", site);
+    }
+
+    /** Trino's own command line, through the gateway. */
+    Launch analyst(String sql) throws IOException {
+        return java(
+                folder,
+                "-jar",
+                DOWNLOADS.resolve("trino-cli.jar"),
+                "--server",
+                gateway(),
+                "--user",
+                "ann",
+                "--execute",
+                sql);
+    }
+
+    @Override
+    public void close() throws IOException {
+        launches.forEach(Launch::close);
+        sink.stop(0);
+        if (cluster != null) {
+            cluster.close();
+        }
+        launches.forEach(launch -> launch.process.onExit().join());
+    }
+
+    private void pickPorts() throws IOException {
+        List<ServerSocket> taken = new ArrayList<>();
+        for (String port : List.of("8443", "8080", "8081", "8082", "7450", "5432")) {
+            ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+            taken.add(socket);
+            ports.put(port, String.valueOf(socket.getLocalPort()));
+        }
+        for (ServerSocket socket : taken) {
+            socket.close();
+        }
+    }
+
+    private void startSink() {
+        sink.createContext("/", exchange -> {
+            divertedEvents.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        sink.start();
+    }
+
+    private Launch startTrino(String site) throws IOException {
+        Path home = folder.resolve(site);
+        Files.createDirectories(home.resolve("etc/catalog"));
+        Files.createSymbolicLink(home.resolve("tls"), folder.resolve("tls"));
+        for (String plugin : List.of("tpch", "http-event-listener", "password-authenticators")) {
+            Path plugins = Files.createDirectories(home.resolve("plugin"));
+            Files.createSymbolicLink(plugins.resolve(plugin), SERVER.resolve("plugin/" + plugin));
+        }
+        String listener = example("coordinator/event-listener.properties");
+        String diverted = listener.replace(
+                routerUrl().toString(), "http://127.0.0.1:" + sink.getAddress().getPort());
+        Files.writeString(home.resolve("etc/event-listener.properties"), site.equals("iad") ? diverted : listener);
+        String config = example("coordinator/config.properties", site);
+        Files.writeString(
+                home.resolve("etc/config.properties"), site.equals("fra") ? config + passwords(home) : config);
+        for (String file : List.of("access-control.properties", "rules.json")) {
+            Files.writeString(home.resolve("etc/" + file), example("coordinator/" + file));
+        }
+        Files.writeString(
+                home.resolve("etc/access-control.properties"),
+                "security.refresh-period=1s\n",
+                StandardOpenOption.APPEND);
+        Files.writeString(home.resolve("etc/catalog/tpch.properties"), "connector.name=tpch\ntpch.splits-per-node=2\n");
+        return java(
+                home,
+                "-Dconfig=etc/config.properties",
+                "-Dnode.environment=example",
+                "-Dnode.internal-address=127.0.0.1",
+                "-Dsink.max-buffer-size=1MB",
+                "-Dexchange.max-buffer-size=1MB",
+                "-Djdk.attach.allowAttachSelf=true",
+                "--add-modules=jdk.incubator.vector",
+                "-cp",
+                SERVER.resolve("lib") + "/*",
+                "io.trino.server.TrinoServer");
+    }
+
+    /** Gives a coordinator a second port, with HTTPS and the router's password. Returns the properties for it. */
+    private String passwords(Path home) throws IOException {
+        Files.writeString(folder.resolve("password"), "secret\n");
+        Files.writeString(home.resolve("etc/passwords"), "tollgate:" + HASH_OF_SECRET);
+        Files.writeString(
+                home.resolve("etc/password-authenticator.properties"),
+                "password-authenticator.name=file\nfile.password-file=etc/passwords\n");
+        Files.writeString(
+                home.resolve("etc/server.pem"),
+                Files.readString(folder.resolve("tls/router.pem"))
+                        + Files.readString(folder.resolve("tls/router.key")));
+        return """
+                http-server.https.enabled=true
+                http-server.https.port=%s
+                http-server.https.keystore.path=etc/server.pem
+                http-server.authentication.type=PASSWORD
+                http-server.authentication.allow-insecure-over-http=true
+                internal-communication.shared-secret=unused
+                """.formatted(ports.get("8443"));
+    }
+
+    private Launch startGateway() throws IOException, InterruptedException {
+        Path data = Files.createDirectory(folder.resolve("postgres"));
+        List<Object> asUser = new ArrayList<>();
+        if (System.getProperty("user.name").equals("root")) {
+            // PostgreSQL refuses to run as root.
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx--x--x"));
+            launch(folder, "chown", "nobody", data).expect(0);
+            asUser.addAll(List.of("setpriv", "--reuid=nobody"));
+        }
+        Path bin = Path.of(variable("POSTGRES_BIN"));
+        launch(folder, asUser, bin.resolve("initdb"), "-D", data, "-U", "gateway", "-E", "UTF8", "-A", "trust", "-N")
+                .expect(0);
+        launch(
+                        folder,
+                        asUser,
+                        bin.resolve("postgres"),
+                        "-D",
+                        data,
+                        "-h",
+                        "127.0.0.1",
+                        "-k",
+                        "",
+                        "-p",
+                        ports.get("5432"))
+                .awaitOutput("ready to accept connections");
+        Files.writeString(
+                folder.resolve("gateway.yaml"),
+                example("gateway.yaml").replace("${ENV:GATEWAY_DATABASE_PASSWORD}", "unused"));
+        return java(folder, "-jar", DOWNLOADS.resolve("gateway-ha.jar"), "gateway.yaml");
+    }
+
+    private Launch java(Path directory, Object... arguments) throws IOException {
+        List<String> small = List.of("-Xmx1g", "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC", "-XX:TieredStopAtLevel=1");
+        Path java = Path.of(variable("TRINO_JAVA_HOME"), "bin", "java");
+        return launch(directory, java, small, "-Dnode.bind-ip=127.0.0.1", List.of(arguments));
+    }
+
+    /** A list among the words stands for its entries. */
+    private Launch launch(Path directory, Object... words) throws IOException {
+        Launch launch = new Launch(
+                directory,
+                Stream.of(words).flatMap(word -> word instanceof List<?> list ? list.stream() : Stream.of(word)));
+        launches.add(launch);
+        return launch;
+    }
+
+    private String example(String file) throws IOException {
+        return example(file, "fra");
+    }
+
+    /** The example's files for one coordinator are written for fra. */
+    private String example(String file, String site) throws IOException {
+        String text = Files.readString(EXAMPLE.resolve(file)).replace("8081", requireNonNull(SITE_PORTS.get(site)));
+        return EXAMPLE_PORT.matcher(text).replaceAll(port -> ports.get(port.group()));
+    }
+
+    private static String variable(String name) {
+        assertThat(System.getenv(name)).as("$%s, as in docs/trino.md", name).isNotBlank();
+        return System.getenv(name);
+    }
+}

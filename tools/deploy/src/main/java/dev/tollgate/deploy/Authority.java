@@ -1,0 +1,170 @@
+package dev.tollgate.deploy;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/** A cluster's own certificate authority. Whoever holds a certificate from it is a node of that cluster. */
+public final class Authority {
+    private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
+    private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
+    private static final Duration CLOCK_ERROR = Duration.ofDays(1);
+
+    /** A certificate and its key, as PEM text. */
+    public record Identity(String certificate, String key) {
+        @Override
+        public String toString() {
+            return certificate;
+        }
+    }
+
+    private final X509CertificateHolder certificate;
+    private final PrivateKey key;
+
+    private Authority(X509CertificateHolder certificate, PrivateKey key) {
+        this.certificate = certificate;
+        this.key = key;
+    }
+
+    public static Authority create() throws IOException, GeneralSecurityException {
+        KeyPair keys = newKeys();
+        X500Name name = commonName("Tollgate authority " + serialNumber().toString(36));
+        X509v3CertificateBuilder draft = draft(name, name, keys, AUTHORITY_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
+    }
+
+    public static Authority read(Path certificate, Path key) throws IOException {
+        return new Authority(
+                readPem(certificate, X509CertificateHolder.class),
+                new JcaPEMKeyConverter().getPrivateKey(readPem(key, PrivateKeyInfo.class)));
+    }
+
+    public Identity identity() throws IOException {
+        return identity(certificate, key);
+    }
+
+    /** A new key, and a certificate with which the node both serves and calls at these names or addresses. */
+    public Identity issue(String node, Collection<String> hosts) throws IOException, GeneralSecurityException {
+        KeyPair keys = newKeys();
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        GeneralNames names =
+                new GeneralNames(hosts.stream().map(Authority::alternativeName).toArray(GeneralName[]::new));
+        X509v3CertificateBuilder draft = draft(certificate.getSubject(), commonName(node), keys, NODE_LIFE)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, names)
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils()
+                                .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+        return identity(sign(draft, key), keys.getPrivate());
+    }
+
+    /** Whether this authority issued the certificate, for all these hosts, and half of its life is still to come. */
+    boolean stillServes(Path issued, Collection<String> hosts) throws IOException {
+        X509CertificateHolder holder = readPem(issued, X509CertificateHolder.class);
+        GeneralNames names = GeneralNames.fromExtensions(holder.getExtensions(), Extension.subjectAlternativeName);
+        return holder.getIssuer().equals(certificate.getSubject())
+                && holder.isValidOn(Date.from(Instant.now().plus(NODE_LIFE.dividedBy(2))))
+                && hosts.stream().map(Authority::alternativeName).allMatch(List.of(names.getNames())::contains);
+    }
+
+    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Duration life)
+            throws IOException, GeneralSecurityException {
+        Date from = Date.from(Instant.now().minus(CLOCK_ERROR));
+        Date until = Date.from(Instant.now().plus(life));
+        return new JcaX509v3CertificateBuilder(issuer, serialNumber(), from, until, subject, keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)
+            throws GeneralSecurityException {
+        try {
+            return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+        } catch (OperatorCreationException fault) {
+            throw new GeneralSecurityException(fault);
+        }
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static BigInteger serialNumber() {
+        return new BigInteger(127, new SecureRandom());
+    }
+
+    private static X500Name commonName(String name) {
+        return new X500NameBuilder().addRDN(BCStyle.CN, name).build();
+    }
+
+    private static GeneralName alternativeName(String host) {
+        return new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    private static Identity identity(X509CertificateHolder certificate, PrivateKey key) throws IOException {
+        return new Identity(pem(certificate), pem(new JcaPKCS8Generator(key, null)));
+    }
+
+    private static String pem(Object value) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        return text.toString();
+    }
+
+    private static <T> T readPem(Path file, Class<T> type) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            Object value = parser.readObject();
+            if (!type.isInstance(value)) {
+                throw new IOException(file + " is not the PEM file that was written there");
+            }
+            return type.cast(value);
+        }
+    }
+}

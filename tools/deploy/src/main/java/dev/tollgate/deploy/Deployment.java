@@ -1,0 +1,107 @@
+package dev.tollgate.deploy;
+
+import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.NodeConfig.Listen;
+import dev.tollgate.transport.NodeConfig.Peer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which node runs where. It is kept, so that a later change moves only what it must.
+ *
+ * @param founding what every node is told, for ever
+ * @param latest the founding charter with the topology's later edits
+ * @param dataDir on each host, the folder that holds its replicas' folders
+ */
+public record Deployment(
+        ClusterConfig founding,
+        ClusterConfig latest,
+        Hosts hosts,
+        int workers,
+        int port,
+        String dataDir,
+        List<Seat> seats) {
+    static final String AUTHORITY_FILE = "authority.pem";
+    static final String TOKENS_FILE = "tokens.json";
+
+    public Deployment {
+        if (port < 1 || port > 65_000) {
+            throw new InvalidInputException("--port", "is " + port + ". Give 1 to 65000.");
+        }
+        if (!dataDir.startsWith("/")) {
+            throw new InvalidInputException("--data-dir", "is '" + dataDir + "'. Give an absolute path.");
+        }
+    }
+
+    static Deployment found(ClusterConfig founding, Hosts hosts, int workers, int port, String dataDir) {
+        return new Deployment(founding, founding, hosts, workers, port, dataDir, List.of())
+                .with(founding.topology(), hosts, workers);
+    }
+
+    Deployment with(Topology topology, Hosts listed, int wanted) {
+        ClusterConfig amended = latest.amend(topology);
+        ClusterConfig charter = amended.topology().equals(latest.topology()) ? latest : amended;
+        listed.check(new Estate(charter));
+        return new Deployment(
+                founding,
+                charter,
+                listed,
+                wanted,
+                port,
+                dataDir,
+                Seating.of(charter, listed, Member.spread(wanted, founding), port, seats));
+    }
+
+    /** Its files are named relative to its own folder, so that the folder can be put anywhere. */
+    NodeConfig config(Seat seat) {
+        Member member = seat.member();
+        Estate estate = new Estate(latest);
+        String bound = Address.isLoopback(seat.host()) ? seat.host() : "0.0.0.0";
+        return new NodeConfig(
+                member.name(),
+                member.role(),
+                member.site(),
+                member.replicaOf(),
+                member.replica() ? dataDir + "/" + member.name() : null,
+                new Listen(
+                        seat.httpAt(bound),
+                        seat.meshAt(bound),
+                        member.replica() ? seat.thirdAt(bound) : null,
+                        member.worker() ? seat.thirdAt(bound) : null),
+                founding,
+                seats.stream()
+                        .filter(other -> (member.worker() || other.member().worker())
+                                ? member.callsAboutWork(other.member(), estate)
+                                : !other.equals(seat))
+                        .map(other -> peer(member, other))
+                        .toList(),
+                new NodeConfig.Security(AUTHORITY_FILE, member.name() + ".pem", member.name() + ".key", TOKENS_FILE));
+    }
+
+    /** Every name and address by which the node is called. */
+    List<String> names(Seat seat) {
+        Stream<String> overLinks =
+                hosts.overLink().values().stream().map(addresses -> addresses.getOrDefault(seat.host(), seat.host()));
+        return Stream.concat(Stream.of(seat.host()), overLinks).distinct().toList();
+    }
+
+    private Peer peer(Member from, Seat seat) {
+        Member to = seat.member();
+        String overLink = hosts.overLink(from.site(), to.site(), seat.host());
+        return new Peer(
+                to.name(),
+                to.role(),
+                to.site(),
+                to.replicaOf(),
+                seat.meshAt(seat.host()),
+                from.sharesLogWith(to) ? seat.thirdAt(seat.host()) : null,
+                from.site().equals(to.site()) ? null : seat.meshAt(overLink),
+                from.worker() ? seat.thirdAt(overLink) : null);
+    }
+}

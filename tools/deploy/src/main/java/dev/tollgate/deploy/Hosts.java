@@ -1,0 +1,82 @@
+package dev.tollgate.deploy;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machines, as the operator writes them.
+ *
+ * @param sites each site's host names or IP addresses
+ * @param overLink by a link such as {@code fra>ams}, and then by a host at its far end: another address of that host,
+ *     which the near end reaches only over that link
+ */
+public record Hosts(Map<String, List<String>> sites, Map<String, Map<String, String>> overLink) {
+    private static final Pattern DNS_NAME = Pattern.compile("(?=.{1,253}$)(?=.*[A-Za-z])[A-Za-z0-9][A-Za-z0-9.-]*");
+
+    public Hosts {
+        sites = requireNonNullElse(sites, Map.of());
+        overLink = requireNonNullElse(overLink, Map.of());
+    }
+
+    List<String> at(String site) {
+        return requireNonNullElse(sites.get(site), List.of());
+    }
+
+    /** How a host at {@code to} is reached over the link from {@code from}. */
+    String overLink(String from, String to, String host) {
+        return overLink.getOrDefault(Resource.linkName(from, to), Map.of()).getOrDefault(host, host);
+    }
+
+    void check(Estate estate) {
+        Set<String> seen = new HashSet<>();
+        for (String site : sites.keySet()) {
+            if (estate.siteIndex(site) == Estate.NONE) {
+                throw new InvalidInputException("sites." + site, "is not in the topology. Add it there, or remove it.");
+            }
+            for (String host : at(site)) {
+                checkHost("sites." + site, host);
+                if (!seen.add(host)) {
+                    throw new InvalidInputException("sites." + site, "repeats '" + host + "'. List each host once.");
+                }
+            }
+        }
+        overLink.forEach((link, addresses) -> checkLink(estate, link, addresses));
+        for (Site site : estate.topology().sites()) {
+            if (site.state() != Site.State.RETIRED && at(site.name()).isEmpty()) {
+                throw new InvalidInputException("sites." + site.name(), "has no hosts. List at least one.");
+            }
+        }
+    }
+
+    private void checkLink(Estate estate, String link, @Nullable Map<String, String> addresses) {
+        String field = "over_link." + link;
+        int index = estate.resourceIndex(link);
+        if (index == Estate.NONE || estate.resource(index).kind() != Resource.Kind.LINK || addresses == null) {
+            throw new InvalidInputException(field, "must name a link of the topology, and map hosts to addresses.");
+        }
+        String farEnd = estate.site(estate.resource(index).to()).name();
+        addresses.forEach((host, address) -> {
+            if (!at(farEnd).contains(host)) {
+                throw new InvalidInputException(field, "names '" + host + "'. Use a host of " + farEnd + ".");
+            }
+            checkHost(field, address);
+        });
+    }
+
+    private static void checkHost(String field, @Nullable String host) {
+        if (host == null || !(IPAddress.isValid(host) || DNS_NAME.matcher(host).matches())) {
+            throw new InvalidInputException(field, "has '" + host + "'. Give a host name or IP address, with no port.");
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package dev.tollgate.deploy;
+
+import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tokens;
+import dev.tollgate.transport.Tokens.Grant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's folder: the cluster's secrets, and under {@code hosts/} all that each machine needs. */
+public final class Kit {
+    private static final int DEFAULT_PORT = 7400;
+    private static final String DRIVER = "driver";
+    private static final String DEFAULT_DATA_DIR = "/var/lib/tollgate";
+
+    /** What is asked for. Null keeps what the folder has, or takes the default in a new one. */
+    public record Order(
+            Topology topology,
+            Hosts hosts,
+            Founding founding,
+            @Nullable Integer workers,
+            @Nullable Integer port,
+            @Nullable String dataDir) {}
+
+    /**
+     * What the operator has to carry out.
+     *
+     * @param changedHosts those whose folder must be copied again
+     */
+    public record Changes(List<Seat> toStart, List<Seat> toStop, Set<String> changedHosts) {}
+
+    private final Path root;
+    private final Set<Path> written = new TreeSet<>();
+
+    private Kit(Path root) {
+        this.root = root;
+    }
+
+    /** Makes the folder, or brings it up to date. A file that is already right is not touched. */
+    public static Changes write(Path root, Order order) throws IOException, GeneralSecurityException {
+        Path state = root.resolve("deployment.json");
+        Deployment before = Files.exists(state) ? Documents.read(state, Deployment.class) : null;
+        Deployment deployment = before == null ? found(root, order) : amend(before, order);
+        Kit kit = new Kit(root);
+        kit.writeAll(deployment, before == null);
+        kit.putJson(state, deployment);
+        List<Seat> old = before == null ? List.of() : before.seats();
+        List<Seat> toStop = without(old, deployment.seats());
+        for (Seat seat : toStop) {
+            kit.remove(seat, deployment);
+        }
+        return new Changes(without(deployment.seats(), old), toStop, kit.changedHosts());
+    }
+
+    /** The certificate by which {@code load} gives orders to the workers, or null if the folder is no kit. */
+    public static NodeConfig.@Nullable Security driverSecurity(Path root) {
+        Function<String, String> file = name -> root.resolve(name).toString();
+        return Files.exists(root.resolve(Deployment.AUTHORITY_FILE))
+                ? new NodeConfig.Security(
+                        file.apply(Deployment.AUTHORITY_FILE),
+                        file.apply(DRIVER + ".pem"),
+                        file.apply(DRIVER + ".key"),
+                        file.apply(Deployment.TOKENS_FILE))
+                : null;
+    }
+
+    private static Deployment found(Path root, Order order) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> files = Files.list(root)) {
+                if (files.findAny().isPresent()) {
+                    throw new InvalidInputException("--out", root + " holds other files. Give a new or empty folder.");
+                }
+            }
+        }
+        return Deployment.found(
+                order.founding().charter(order.topology()),
+                order.hosts(),
+                Objects.requireNonNullElse(order.workers(), 0),
+                Objects.requireNonNullElse(order.port(), DEFAULT_PORT),
+                Objects.requireNonNullElse(order.dataDir(), DEFAULT_DATA_DIR));
+    }
+
+    private static Deployment amend(Deployment before, Order order) {
+        order.founding().requireAgreement(before.founding());
+        if ((order.port() != null && order.port() != before.port())
+                || (order.dataDir() != null && !order.dataDir().equals(before.dataDir()))) {
+            throw new InvalidInputException("", "--port and --data-dir are fixed once written. Leave them out.");
+        }
+        return before.with(
+                order.topology(), order.hosts(), Objects.requireNonNullElse(order.workers(), before.workers()));
+    }
+
+    private void writeAll(Deployment deployment, boolean founding) throws IOException, GeneralSecurityException {
+        if (founding) {
+            writeSecrets();
+        }
+        Authority authority = Authority.read(root.resolve(Deployment.AUTHORITY_FILE), root.resolve("authority.key"));
+        Tokens.read(root.resolve(Deployment.TOKENS_FILE)); // A broken file must not reach the hosts.
+        for (Seat seat : deployment.seats()) {
+            writeNode(deployment.config(seat), folderOf(seat), deployment.names(seat), authority);
+        }
+        if (deployment.workers() > 0) {
+            issue(DRIVER, root, List.of(DRIVER), authority);
+        }
+        putJson(
+                root.resolve("cluster.json"),
+                new ClusterFile(deployment.seats().stream()
+                        .map(seat -> ClusterFile.Node.notStarted(
+                                seat.member(), "https://" + seat.http(), deployment.dataDir() + "/" + seat.name()))
+                        .toList()));
+    }
+
+    private void writeSecrets() throws IOException, GeneralSecurityException {
+        Authority.Identity authority = Authority.create().identity();
+        put(root.resolve("authority.key"), authority.key());
+        put(root.resolve(Deployment.AUTHORITY_FILE), authority.certificate());
+        Path tokens = root.resolve(Deployment.TOKENS_FILE);
+        put(root.resolve("admin.token"), Tokens.add(tokens, "admin", Set.of(Grant.ADMIN), null));
+        put(
+                root.resolve("operator.token"),
+                Tokens.add(tokens, "operator", Set.of(Grant.QUERIES, Grant.EVENTS), Tokens.EVERY_TENANT));
+    }
+
+    private void writeNode(NodeConfig config, Path folder, List<String> names, Authority authority)
+            throws IOException, GeneralSecurityException {
+        putJson(folder.resolve(config.name() + ".json"), config);
+        for (String shared : List.of(Deployment.AUTHORITY_FILE, Deployment.TOKENS_FILE)) {
+            put(folder.resolve(shared), Files.readString(root.resolve(shared)));
+        }
+        issue(config.name(), folder, names, authority);
+    }
+
+    private void issue(String name, Path folder, List<String> names, Authority authority)
+            throws IOException, GeneralSecurityException {
+        Path certificate = folder.resolve(name + ".pem");
+        Path key = folder.resolve(name + ".key");
+        if (!Files.exists(key) || !Files.exists(certificate) || !authority.stillServes(certificate, names)) {
+            Authority.Identity identity = authority.issue(name, names);
+            put(key, identity.key());
+            put(certificate, identity.certificate());
+        }
+    }
+
+    private void remove(Seat seat, Deployment deployment) throws IOException {
+        if (deployment.seats().stream().noneMatch(kept -> kept.host().equals(seat.host()))) {
+            Folders.delete(folderOf(seat));
+        }
+        for (String ending : List.of(".json", ".pem", ".key")) {
+            Files.deleteIfExists(folderOf(seat).resolve(seat.name() + ending));
+        }
+    }
+
+    private Set<String> changedHosts() {
+        Set<String> hosts = new TreeSet<>();
+        written.stream()
+                .map(root::relativize)
+                .filter(file -> file.startsWith("hosts"))
+                .forEach(file -> hosts.add(file.getName(1).toString()));
+        return hosts;
+    }
+
+    private Path folderOf(Seat seat) {
+        return root.resolve("hosts").resolve(seat.host());
+    }
+
+    private void putJson(Path file, Object value) throws IOException {
+        put(file, Json.STRICT.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+    }
+
+    /** A temporary file is made for its owner alone, so a secret is never readable by others, even for a moment. */
+    private void put(Path file, String text) throws IOException {
+        if (!Files.exists(file) || !Files.readString(file).equals(text)) {
+            Path folder = Files.createDirectories(
+                    file.toAbsolutePath().getParent(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Path draft = Files.writeString(Files.createTempFile(folder, ".", ".new"), text);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            written.add(file);
+        }
+    }
+
+    private static List<Seat> without(List<Seat> seats, List<Seat> others) {
+        return seats.stream().filter(seat -> !others.contains(seat)).toList();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tollgate.deploy;
+
+import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.InvalidInputException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Puts nodes on hosts. A node stays where it is for as long as its host is listed, since its data is there. */
+final class Seating {
+    /** So that a site with two machines outlives either. */
+    private static final int AGENTS_PER_SITE = 2;
+
+    private final Hosts hosts;
+    private final int basePort;
+    private final List<Seat> seats = new ArrayList<>();
+
+    private Seating(Hosts hosts, int basePort) {
+        this.hosts = hosts;
+        this.basePort = basePort;
+    }
+
+    static List<Seat> of(
+            ClusterConfig charter, Hosts hosts, IntUnaryOperator workers, int basePort, List<Seat> before) {
+        Seating seating = new Seating(hosts, basePort);
+        List<Member> members = Member.of(
+                charter, site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()), workers);
+        before.stream()
+                .filter(seat -> members.contains(seat.member())
+                        && hosts.at(seat.member().site()).contains(seat.host()))
+                .forEach(seating.seats::add);
+        members.forEach(seating::seatIfStanding);
+        seating.seats.sort(Comparator.comparingInt(seat -> members.indexOf(seat.member())));
+        return List.copyOf(seating.seats);
+    }
+
+    private void seatIfStanding(Member member) {
+        if (seats.stream().noneMatch(seat -> seat.member().equals(member))) {
+            String host = emptiestHost(member);
+            seats.add(new Seat(member, host, freePort(host)));
+        }
+    }
+
+    /** Nodes that stand in for one another go to different hosts first. */
+    private String emptiestHost(Member member) {
+        return hosts.at(member.site()).stream()
+                .min(Comparator.<String>comparingLong(host -> on(host).stream()
+                                .filter(seat -> seat.member().role() == member.role()
+                                        && seat.member().cell().equals(member.cell()))
+                                .count())
+                        .thenComparingInt(host -> on(host).size()))
+                .orElseThrow(() -> new InvalidInputException(
+                        "sites." + member.site(), "has no hosts, but " + member.name() + " runs there. List one."));
+    }
+
+    private int freePort(String host) {
+        return IntStream.iterate(basePort, port -> port + Seat.PORTS)
+                .filter(port -> on(host).stream().noneMatch(seat -> Math.abs(seat.port() - port) < Seat.PORTS))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Seat> on(String host) {
+        return seats.stream().filter(seat -> seat.host().equals(host)).toList();
+    }
+}

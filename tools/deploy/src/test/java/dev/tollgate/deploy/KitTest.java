@@ -1,0 +1,127 @@
+package dev.tollgate.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import dev.tollgate.transport.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** It only writes files: nothing here calls the hosts that it names. */
+class KitTest {
+    @TempDir
+    Path out;
+
+    private final Map<String, List<String>> sites = new HashMap<>(Map.of(
+            "a", List.of("a1.test", "a2.test", "a3.test"), "b", List.of("192.0.2.1"), "c", List.of("2001:db8::1")));
+    private final Map<String, Map<String, String>> overLink = new HashMap<>();
+
+    @Test
+    void everyNodeAcceptsItsFiles() throws Exception {
+        List<Seat> seats = write("a", "b", "c").toStart();
+        assertThat(seats).hasSize(3 + 2 + 1 + 1);
+        assertThat(seats).extracting(Seat::http).doesNotHaveDuplicates();
+        for (Seat seat : seats) {
+            NodeConfig config = config(seat);
+            assertThat(config.peers()).hasSize(seats.size() - 1);
+            try (Tls tls = new Tls(config.security())) {
+                assertThat(tls.expiry()).isAfter(Instant.now());
+            }
+            assertThat(Tokens.read(Path.of(config.security().tokens())).tokens())
+                    .extracting(Tokens.Token::sha256)
+                    .contains(Tokens.hash(Files.readString(out.resolve("admin.token"))));
+            assertThat(Files.getPosixFilePermissions(Path.of(config.security().key())))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+        assertThat(out.resolve("hosts/a1.test/authority.key")).doesNotExist();
+    }
+
+    @Test
+    void aSecondRunChangesNothing() throws Exception {
+        write("a", "b", "c");
+        assertThat(write("a", "b", "c")).isEqualTo(new Kit.Changes(List.of(), List.of(), Set.of()));
+    }
+
+    @Test
+    void aNewSiteMovesNoNodeAndKeepsTheFoundingCharter() throws Exception {
+        Seat old = write("a", "b", "c").toStart().get(0);
+        NodeConfig before = config(old);
+        sites.put("d", List.of("d1.test"));
+        Kit.Changes changes = write("a", "b", "c", "d");
+        assertThat(changes.toStop()).isEmpty();
+        assertThat(changes.toStart()).extracting(Seat::name).containsExactly("d-agent-1");
+        assertThat(config(changes.toStart().get(0)).founding()).isEqualTo(before.founding());
+        assertThat(config(old).peers())
+                .containsAll(before.peers())
+                .hasSize(before.peers().size() + 1);
+    }
+
+    @Test
+    void aReplacedHostPassesOnItsNodes() throws Exception {
+        write("a", "b", "c");
+        sites.put("b", List.of("192.0.2.2"));
+        Kit.Changes changes = write("a", "b", "c");
+        assertThat(changes.toStart()).hasSize(2).allMatch(seat -> seat.host().equals("192.0.2.2"));
+        assertThat(changes.toStart().stream().map(Seat::member))
+                .containsExactlyElementsOf(
+                        changes.toStop().stream().map(Seat::member).toList());
+        assertThat(out.resolve("hosts/192.0.2.1")).doesNotExist();
+    }
+
+    @Test
+    void anAddressOverALinkIsUsedOnlyFromThatLink() throws Exception {
+        overLink.put("a>b", Map.of("192.0.2.1", "198.51.100.1"));
+        for (Seat seat : write("a", "b", "c").toStart()) {
+            if (!seat.member().site().equals("b")) {
+                String expected = seat.member().site().equals("a") ? "198.51.100.1:" : "192.0.2.1:";
+                assertThat(config(seat).peers())
+                        .filteredOn(peer -> peer.site().equals("b"))
+                        .hasSize(2)
+                        .allMatch(peer -> peer.meshOverLink().startsWith(expected));
+            }
+        }
+    }
+
+    @Test
+    void badHostsAreNamedAndNothingIsWritten() {
+        assertThatThrownBy(() -> write("a", "b", "c", "d")).hasMessageContaining("sites.d: has no hosts");
+        assertThatThrownBy(() -> write("a", "b")).hasMessageContaining("sites.c: is not in the topology");
+        for (String host : List.of("../etc", "b1.test:7400", "a1.test", "300.1.1.1")) {
+            sites.put("b", List.of(host));
+            assertThatThrownBy(() -> write("a", "b", "c"))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContaining(host);
+        }
+        assertThat(out).isEmptyDirectory();
+    }
+
+    private Kit.Changes write(String... names) throws IOException, GeneralSecurityException {
+        List<String> all = List.of(names);
+        Topology topology = new Topology(
+                all.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
+                all.stream().skip(1).map(name -> new Link("a", name, 1, 0, 10)).toList());
+        return Kit.write(out, new Kit.Order(topology, new Hosts(sites, overLink), Founding.DEFAULT, null, null, null));
+    }
+
+    private NodeConfig config(Seat seat) throws IOException {
+        return ConfigFile.read(out.resolve("hosts").resolve(seat.host()).resolve(seat.name() + ".json"));
+    }
+}

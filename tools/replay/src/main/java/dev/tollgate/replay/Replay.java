@@ -1,0 +1,184 @@
+package dev.tollgate.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.CellReport;
+import dev.tollgate.formats.TraceReader;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Watcher;
+import dev.tollgate.replay.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Feeds a trace to a cluster in virtual time. The same input always gives the same decisions. */
+public final class Replay {
+    /** The cells have met each other before the first query comes. */
+    private static final long WARM_UP = 5 * Scheduler.SECOND;
+
+    /** After this long with nothing running or waiting, the rest of a gap in the trace is skipped. */
+    private static final long LONGEST_IDLE = 3600 * Scheduler.SECOND;
+
+    private static final long ELECTION = 2 * Scheduler.SECOND;
+
+    private final Estate estate;
+    private final World world;
+    private final Scheduler scheduler;
+    private final ReplayOptions options;
+    private final ReplayObserver observer;
+    private final Tally tally = new Tally();
+    private final Set<String> ids = new HashSet<>();
+    private final Map<String, Submitter> undecided = new HashMap<>();
+    private final long samplePeriod;
+    private long nextSampleAt;
+    private long running;
+    /** The trace's time less the cluster's. */
+    private long skipped;
+
+    private boolean failedOver;
+
+    private Replay(Topology topology, ReplayOptions options, ReplayObserver observer) {
+        this.options = options;
+        this.observer = observer;
+        estate = new Estate(options.charter(topology));
+        world = new World(estate, options.policy());
+        scheduler = world.scheduler();
+        world.setNewsDelay(Scheduler.micros(options.newsDelayS()));
+        world.found(estate.charter(), new Recorder());
+        scheduler.runUntil(WARM_UP + Scheduler.micros(options.newsDelayS()));
+        samplePeriod = Scheduler.micros(observer.samplePeriodS());
+        nextSampleAt = samplePeriod > 0 ? scheduler.now() + samplePeriod : Scheduler.NEVER;
+    }
+
+    /** The lines are in order of time. Throws an {@link InvalidInputException} at the first bad one. */
+    public static ReplaySummary run(
+            Topology topology, Iterable<TraceLine> trace, ReplayOptions options, ReplayObserver observer) {
+        Replay replay = new Replay(topology, options, observer);
+        trace.forEach(replay::offer);
+        return replay.finish();
+    }
+
+    /** Reads the file as it goes. Throws an {@link InvalidInputException} that names the first bad line. */
+    public static ReplaySummary run(Topology topology, Path trace, ReplayOptions options, ReplayObserver observer)
+            throws IOException {
+        Replay replay = new Replay(topology, options, observer);
+        try (TraceReader reader = new TraceReader(trace)) {
+            for (TraceLine line = reader.next(); line != null; line = reader.next()) {
+                try {
+                    replay.offer(line);
+                } catch (InvalidInputException fault) {
+                    throw reader.locate(fault);
+                }
+            }
+        }
+        return replay.finish();
+    }
+
+    private void offer(TraceLine line) {
+        check(line.query());
+        long arrival = Scheduler.micros(line.atS());
+        if (ids.size() == 1) {
+            skipped = arrival - scheduler.now();
+        }
+        Double failoverAtS = options.failoverAtS();
+        if (failoverAtS != null && failoverAtS <= line.atS() && !failedOver) {
+            runTo(Scheduler.micros(failoverAtS));
+            failOver();
+        }
+        runTo(arrival);
+        Submitter submitter = new Submitter(world, line);
+        undecided.put(line.query().id(), submitter);
+        submitter.submit();
+    }
+
+    private void check(Query query) {
+        try {
+            estate.homeOf(query.id());
+            estate.checkSites(query);
+        } catch (InvalidInputException fault) {
+            throw fault.within("query");
+        }
+        if (!ids.add(query.id())) {
+            throw new InvalidInputException(
+                    "query.id", "'" + query.id() + "' is on an earlier line too. Give each query its own ID.");
+        }
+    }
+
+    private void runTo(long traceTime) {
+        while (traceTime - skipped > scheduler.now() + LONGEST_IDLE) {
+            boolean idle = running == 0 && undecided.isEmpty();
+            runUntil(scheduler.now() + LONGEST_IDLE);
+            if (idle) {
+                skipped = traceTime - scheduler.now();
+            }
+        }
+        runUntil(traceTime - skipped);
+    }
+
+    private void failOver() {
+        failedOver = true;
+        for (ReplicaGroup group : world.groups()) {
+            group.leader().resign();
+            scheduler.after(ELECTION, () -> group.elect(0, 0));
+        }
+    }
+
+    private ReplaySummary finish() {
+        while (!undecided.isEmpty()) {
+            runUntil(scheduler.nextAt());
+        }
+        return tally.summary();
+    }
+
+    /** Samples are taken between the scheduler's steps, so that observing changes no decision. */
+    private void runUntil(long time) {
+        for (; nextSampleAt <= time; nextSampleAt += samplePeriod) {
+            scheduler.runUntil(nextSampleAt);
+            List<CellReport> reports =
+                    world.groups().stream().map(group -> group.leader().peek()).toList();
+            observer.sampled(traceTimeS(), CellReport.merge(estate, reports));
+        }
+        scheduler.runUntil(time);
+    }
+
+    private double traceTimeS() {
+        return Scheduler.seconds(scheduler.now() + skipped);
+    }
+
+    private final class Recorder implements Watcher {
+        @Override
+        public void recorded(int cell, Event event) {
+            if (event instanceof Event.Admit admit) {
+                running++;
+                decided(admit.decision());
+            } else if (event instanceof Event.Reject reject) {
+                decided(reject.decision());
+            } else if (event instanceof Event.Release release) {
+                running--;
+                if (release.cause() == Lease.State.EXPIRED) {
+                    tally.addLostLease();
+                }
+            }
+        }
+
+        private void decided(Decision decision) {
+            Submitter submitter = requireNonNull(undecided.remove(decision.id()), "an ID was decided twice");
+            submitter.noteDecided();
+            tally.add(submitter.line(), decision, traceTimeS());
+            observer.decided(submitter.line(), decision, traceTimeS());
+        }
+    }
+}

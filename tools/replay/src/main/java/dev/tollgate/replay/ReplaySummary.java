@@ -1,0 +1,52 @@
+package dev.tollgate.replay;
+
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * How a replay went. A query's work is its cores times its real running time.
+ *
+ * @param refusedPercent by value
+ * @param workPercent the share of all work that was admitted
+ * @param largestAdmittedPercent among the 1% of queries with the most work
+ * @param usd the admitted queries' transfer bill
+ * @param reasons how many were rejected for each reason
+ * @param leasesLost leases that expired under a running query, which takes round trips as long as the lease
+ */
+public record ReplaySummary(
+        long queries,
+        long admitted,
+        double refusedPercent,
+        double workPercent,
+        double largestAdmittedPercent,
+        double usd,
+        double medianWaitS,
+        double p99WaitS,
+        Map<String, Long> reasons,
+        long leasesLost) {
+
+    /** For people. */
+    public String describe() {
+        if (queries == 0) {
+            return "The trace has no queries.%n".formatted();
+        }
+        String lost = leasesLost == 0 ? "" : "lost      %,d leases, too short for their renewals to arrive%n";
+        return String.format(
+                Locale.ROOT,
+                "admitted  %,d of %,d queries, %.2f%% of the work, %.1f%% of the largest 1%%%n"
+                        + "refused   %.3f%% of the value %s%n"
+                        + "bill      $%,.2f%n"
+                        + "wait      median %.3f s, p99 %.3f s%n"
+                        + lost,
+                admitted,
+                queries,
+                workPercent,
+                largestAdmittedPercent,
+                refusedPercent,
+                reasons.isEmpty() ? "" : reasons,
+                usd,
+                medianWaitS,
+                p99WaitS,
+                leasesLost);
+    }
+}

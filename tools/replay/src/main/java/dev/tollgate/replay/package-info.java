@@ -1,0 +1,2 @@
+/** Runs a trace through the cluster's own decision code. */
+package dev.tollgate.replay;

@@ -1,0 +1,291 @@
+package dev.tollgate.replay.world;
+
+import static dev.tollgate.replay.world.Scheduler.NEVER;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.CellReport;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Outbox;
+import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** One spell of leadership: the real {@link Leader} on a machine with its own clocks, which can pause or crash. */
+public final class LeaderProcess {
+    private static final long APPEND_RETRY = 100 * Scheduler.MILLISECOND;
+    private static final Answer NOT_LEADING = new Answer.Unavailable("this replica does not lead");
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final ReplicaGroup group;
+    private final int replica;
+    private final String node;
+    private final long epoch;
+    private final Leader leader;
+    private final Queue<Batch> uncommitted = new ArrayDeque<>();
+    private final Queue<Runnable> heldInputs = new ArrayDeque<>();
+    private final Queue<Applied> unacknowledged = new ArrayDeque<>();
+    private boolean alive = true;
+    private boolean hearsCommits = true;
+    private boolean hearsMessages = true;
+    private boolean crashed;
+    private boolean paused;
+    private long historySeq = Long.MAX_VALUE;
+    private long wakeAt = NEVER;
+    private long clockOffset;
+    private long wallOffsetMs;
+
+    LeaderProcess(World world, ReplicaGroup group, int replica, String node, Applied opening) {
+        this.world = world;
+        this.group = group;
+        this.replica = replica;
+        this.node = node;
+        scheduler = world.scheduler();
+        epoch = opening.epoch();
+        clockOffset = world.clockOrigin();
+        leader = new Leader(
+                opening,
+                node,
+                id -> group.history().findAsOf(id, historySeq),
+                world.policy(),
+                new Wires(),
+                scheduler.now() + clockOffset);
+    }
+
+    public int cell() {
+        return group.cell();
+    }
+
+    public int replica() {
+        return replica;
+    }
+
+    public int site() {
+        return group.siteOf(replica);
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /** Whether it can hold off an election. */
+    public boolean isWorking() {
+        return alive && !paused && hearsCommits && group.hasMajority(replica);
+    }
+
+    public int uncommittedBatches() {
+        return uncommitted.size();
+    }
+
+    /** A request that has arrived. After a crash it may never be answered. */
+    public void request(Request request, Consumer<Answer> reply) {
+        if (!alive) {
+            reply.accept(NOT_LEADING);
+            return;
+        }
+        long askedAt = scheduler.now();
+        input(() -> {
+            world.watcher().requested(this, request);
+            leader.request(request, answer -> answer(request, answer, askedAt, reply), clock());
+        });
+    }
+
+    public CellReport peek() {
+        return leader.peek();
+    }
+
+    /** Stops without a word. Its uncommitted batches may still outlive it. */
+    public void crash() {
+        crashed |= alive;
+        alive = false;
+    }
+
+    public boolean hasCrashed() {
+        return crashed;
+    }
+
+    /** Learns that it no longer leads. */
+    public void resign() {
+        if (alive) {
+            alive = false;
+            leader.resign();
+        }
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    /** Takes in all that came during the pause, before it looks at the time. */
+    public void resume() {
+        paused = false;
+        while (alive && !heldInputs.isEmpty()) {
+            heldInputs.remove().run();
+        }
+        wake(scheduler.now());
+    }
+
+    /** While it does not, its batches commit but the acknowledgements are held up on their way back. */
+    public void setHearsCommits(boolean hears) {
+        hearsCommits = hears;
+        hearOfCommits();
+    }
+
+    /** While it does not, news and echoes are lost, though its log and its clients still reach it. */
+    public void setHearsMessages(boolean hears) {
+        hearsMessages = hears;
+    }
+
+    public void jumpWallClock(long millis) {
+        wallOffsetMs += millis;
+    }
+
+    void jumpClock(long micros) {
+        clockOffset += micros;
+    }
+
+    String node() {
+        return node;
+    }
+
+    void start() {
+        wake(scheduler.now());
+    }
+
+    void receive(Message message) {
+        if (!hearsMessages) {
+            return;
+        }
+        input(() -> {
+            world.watcher().received(this, message);
+            for (Message heard : world.tampering().heard(message)) {
+                leader.receive(heard, clock());
+            }
+        });
+    }
+
+    void commitPosthumously(int batches) {
+        for (int i = 0; i < batches && !uncommitted.isEmpty(); i++) {
+            commitOldest();
+        }
+    }
+
+    void freezeHistoryAt(long seq) {
+        historySeq = seq;
+    }
+
+    private void answer(Request request, Answer answer, long askedAt, Consumer<Answer> reply) {
+        for (Answer given : world.tampering().answered(answer)) {
+            world.watcher().answered(this, request, given, askedAt);
+            reply.accept(given);
+        }
+    }
+
+    private void input(Runnable input) {
+        if (paused) {
+            heldInputs.add(input);
+        } else if (alive) {
+            input.run();
+            if (scheduler.nextAt() > scheduler.now()) {
+                advance();
+            } else {
+                wake(scheduler.now());
+            }
+        }
+    }
+
+    private void wake(long time) {
+        if (time < wakeAt) {
+            wakeAt = time;
+            scheduler.at(time, () -> {
+                if (wakeAt == time) {
+                    wakeAt = NEVER;
+                    advance();
+                }
+            });
+        }
+    }
+
+    private void advance() {
+        if (alive && !paused) {
+            long now = clock();
+            long due = leader.advance(now, scheduler.now() / 1000 + wallOffsetMs);
+            wake(scheduler.now() + Math.max(1, Math.min(Scheduler.SECOND, due - now)));
+        }
+    }
+
+    private long clock() {
+        return scheduler.now() + clockOffset;
+    }
+
+    /** Each batch has one of these chains, and commits the oldest, so the log's order holds whatever the delays. */
+    private void replicate() {
+        long delay = group.commitDelay(replica);
+        if (delay == NEVER) {
+            scheduler.after(APPEND_RETRY, this::replicateAgain);
+        } else {
+            scheduler.after(delay, this::acknowledged);
+        }
+    }
+
+    private void replicateAgain() {
+        if (alive) {
+            replicate();
+        }
+    }
+
+    private void acknowledged() {
+        if (alive && !uncommitted.isEmpty()) {
+            commitOldest();
+        }
+    }
+
+    private void commitOldest() {
+        Applied applied = group.commit(uncommitted.remove());
+        if (applied != null) {
+            unacknowledged.add(applied);
+            hearOfCommits();
+        }
+    }
+
+    private void hearOfCommits() {
+        while (hearsCommits && !unacknowledged.isEmpty()) {
+            Applied applied = unacknowledged.remove();
+            input(() -> leader.applied(applied, clock()));
+        }
+    }
+
+    private final class Wires implements Outbox {
+        @Override
+        public void propose(Batch batch) {
+            world.watcher().proposed(LeaderProcess.this, batch);
+            uncommitted.add(batch);
+            replicate();
+        }
+
+        @Override
+        public void sendToCell(int cell, Message.Gossip news) {
+            Message.Gossip said = world.tampering().said(news);
+            world.watcher().told(LeaderProcess.this, cell, said);
+            world.sendNews(site(), cell, said);
+        }
+
+        @Override
+        public void sendToSite(String site, Message.Probe probe) {
+            world.watcher().probed(LeaderProcess.this, probe);
+            world.sendProbe(site(), site, probe);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tollgate.replay.world;
+
+import static dev.tollgate.replay.world.Scheduler.NEVER;
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.formats.Binary;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.ClusterConfig;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One cell: the real ledger behind a log that keeps Raft's guarantees, and the leaders that write to it. */
+public final class ReplicaGroup {
+    private static final long SYNC_DELAY = Scheduler.MILLISECOND;
+
+    private final World world;
+    private final int cell;
+    private final String name;
+    private final int[] replicaSites;
+    private final StampedHistory history;
+    private final List<LeaderProcess> running = new ArrayList<>();
+    private Ledger ledger;
+    private LedgerView books;
+    private long epoch;
+    private LeaderProcess leader;
+    private long stoppedAt = NEVER;
+    private final List<Long> clockJumps = new ArrayList<>();
+
+    ReplicaGroup(World world, ClusterConfig charter, int cell) {
+        this.world = world;
+        this.cell = cell;
+        name = charter.cells().get(cell).name();
+        replicaSites = charter.cells().get(cell).replicaSites().stream()
+                .mapToInt(world.network().estate()::siteIndex)
+                .toArray();
+        history = new StampedHistory(event -> world.watcher().recorded(cell, event));
+        ledger = new Ledger(Snapshot.founding(charter, cell), history);
+        books = ledger.books();
+        leader = open(0);
+    }
+
+    public int cell() {
+        return cell;
+    }
+
+    public int replicaCount() {
+        return replicaSites.length;
+    }
+
+    public int siteOf(int replica) {
+        return replicaSites[replica];
+    }
+
+    /** As committed. */
+    public LedgerView books() {
+        return books;
+    }
+
+    public @Nullable Decided find(String id) {
+        return history.find(id);
+    }
+
+    /** Frees the memory of an ID that nobody will name again. */
+    public void forget(String id) {
+        history.forget(id);
+    }
+
+    /** The winner of the latest election, which may have crashed since. */
+    public LeaderProcess leader() {
+        return leader;
+    }
+
+    /** All that believe they lead. */
+    public List<LeaderProcess> running() {
+        running.removeIf(process -> !process.isAlive());
+        return List.copyOf(running);
+    }
+
+    public boolean hasMajority(int replica) {
+        return commitDelay(replica) != NEVER;
+    }
+
+    /**
+     * Makes that replica the leader. The old one is not told, unless it is the same replica.
+     *
+     * @param survivors how many of the old leader's uncommitted batches had reached the new one's log
+     */
+    public void elect(int replica, int survivors) {
+        leader.commitPosthumously(survivors);
+        leader.freezeHistoryAt(books.lastSeq());
+        running().stream().filter(process -> process.replica() == replica).forEach(LeaderProcess::resign);
+        leader = open(replica);
+    }
+
+    /** Stops every replica for good, as an operator must before a fence. */
+    public void stop() {
+        running.forEach(LeaderProcess::crash);
+        stoppedAt = world.scheduler().now();
+    }
+
+    public boolean isStopped() {
+        return stoppedAt != NEVER;
+    }
+
+    public long stoppedAt() {
+        return stoppedAt;
+    }
+
+    /** Moves the leader's monotonic clock ahead. */
+    public void jumpClock(long micros) {
+        clockJumps.add(world.scheduler().now());
+        leader.jumpClock(micros);
+    }
+
+    public long clockJumpsSince(long time) {
+        return clockJumps.stream().filter(at -> at >= time).count();
+    }
+
+    /** Replaces the ledger with one that is read back from its stored snapshot. */
+    public void restore() {
+        Snapshot stored = Binary.decode(Binary.encode(ledger.snapshot()), Snapshot.class);
+        ledger = new Ledger(world.tampering().restored(stored), history);
+    }
+
+    /** The round trip to the nearest majority, or {@link Scheduler#NEVER}. */
+    long commitDelay(int replica) {
+        long[] trips = new long[replicaSites.length];
+        for (int other = 0; other < trips.length; other++) {
+            trips[other] = world.network().roundTrip(replicaSites[replica], replicaSites[other]);
+        }
+        Arrays.sort(trips);
+        long trip = trips[trips.length / 2];
+        return trip == NEVER ? NEVER : trip + SYNC_DELAY;
+    }
+
+    /** Null if the ledger finds the batch out of turn. */
+    @Nullable
+    Applied commit(Batch batch) {
+        Applied applied = ledger.apply(world.tampering().logged(batch));
+        if (applied != null) {
+            books = applied.books();
+            world.watcher().committed(cell, applied);
+        }
+        return applied;
+    }
+
+    StampedHistory history() {
+        return history;
+    }
+
+    private LeaderProcess open(int replica) {
+        Applied opening =
+                requireNonNull(commit(Batch.opening(++epoch, world.scheduler().now() / 1000)));
+        LeaderProcess process = new LeaderProcess(world, this, replica, name + "-" + replica, opening);
+        running.add(process);
+        world.register(process);
+        process.start();
+        return process;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tollgate.replay.world;
+
+import dev.tollgate.admission.Message;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Puts older fills and prices into news. The loans in it stay fresh, since a late loan is a slow link and not a stale view. */
+final class StaleFigures {
+    private record Pair(int from, int to) {}
+
+    private record Sent(long at, Message.Gossip news) {}
+
+    private final long age;
+    private final Map<Pair, Deque<Sent>> pending = new HashMap<>();
+    private final Map<Pair, Message.Gossip> ripe = new HashMap<>();
+
+    StaleFigures(long age) {
+        this.age = age;
+    }
+
+    Message.Gossip applyTo(Message.Gossip news, int to, long now) {
+        if (age == 0) {
+            return news;
+        }
+        Pair pair = new Pair(news.cell(), to);
+        Deque<Sent> sent = pending.computeIfAbsent(pair, key -> new ArrayDeque<>());
+        sent.add(new Sent(now, news));
+        while (sent.element().at + age <= now) {
+            ripe.put(pair, sent.remove().news);
+        }
+        Message.Gossip old = ripe.getOrDefault(pair, news);
+        Message.Offer offer = news.asOwner();
+        return old.charterVersion() != news.charterVersion()
+                ? news
+                : new Message.Gossip(
+                        news.cell(),
+                        news.epoch(),
+                        news.stamp(),
+                        news.charterVersion(),
+                        news.charter(),
+                        news.fencedCells(),
+                        new Message.Offer(
+                                offer.lent(), old.asOwner().usedByOthers(), offer.allowance(), offer.longestLeaseS()),
+                        news.asBorrower(),
+                        old.prices());
+    }
+}

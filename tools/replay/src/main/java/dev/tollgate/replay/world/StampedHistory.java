@@ -1,0 +1,59 @@
+package dev.tollgate.replay.world;
+
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.History;
+import dev.tollgate.model.Event;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A history that can also be read as it once was, which is how a deposed leader's replica sees it. */
+final class StampedHistory implements History {
+    private record Version(
+            long seq, Decided decided, @Nullable Version earlier) {}
+
+    private final Map<String, Version> latest = new HashMap<>();
+    private final Consumer<Event> listener;
+
+    StampedHistory(Consumer<Event> listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public void append(Event event) {
+        if (event instanceof Event.Admit admit) {
+            add(admit.id(), event, new Decided(admit.query(), admit.decision(), null));
+        } else if (event instanceof Event.Reject reject) {
+            add(reject.id(), event, new Decided(reject.query(), reject.decision(), null));
+        } else if (event instanceof Event.Release release) {
+            Decided held = find(release.id());
+            if (held != null) {
+                add(release.id(), event, new Decided(held.query(), held.decision(), release.cause()));
+            }
+        }
+        listener.accept(event);
+    }
+
+    @Override
+    public @Nullable Decided find(String id) {
+        return findAsOf(id, Long.MAX_VALUE);
+    }
+
+    @Nullable
+    Decided findAsOf(String id, long seq) {
+        Version version = latest.get(id);
+        while (version != null && version.seq > seq) {
+            version = version.earlier;
+        }
+        return version == null ? null : version.decided;
+    }
+
+    void forget(String id) {
+        latest.remove(id);
+    }
+
+    private void add(String id, Event event, Decided decided) {
+        latest.put(id, new Version(event.seq(), decided, latest.get(id)));
+    }
+}

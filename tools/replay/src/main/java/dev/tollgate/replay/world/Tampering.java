@@ -1,0 +1,33 @@
+package dev.tollgate.replay.world;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Snapshot;
+import java.util.List;
+
+/** Where a bug can be planted, to show that an invariant catches it. Watchers never see the planting. */
+public interface Tampering {
+    Tampering NONE = new Tampering() {};
+
+    /** What a leader takes in when that message reaches it. */
+    default List<Message> heard(Message message) {
+        return List.of(message);
+    }
+
+    default Message.Gossip said(Message.Gossip news) {
+        return news;
+    }
+
+    default List<Answer> answered(Answer answer) {
+        return List.of(answer);
+    }
+
+    default Batch logged(Batch batch) {
+        return batch;
+    }
+
+    default Snapshot restored(Snapshot snapshot) {
+        return snapshot;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tollgate.replay.world;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.model.Event;
+
+/** Sees all that goes into and out of the core, at the moment when it happens. It changes nothing. */
+public interface Watcher {
+    default void requested(LeaderProcess leader, Request request) {}
+
+    /** The request reached the leader at {@code askedAt}. */
+    default void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {}
+
+    default void received(LeaderProcess leader, Message message) {}
+
+    default void probed(LeaderProcess leader, Message.Probe probe) {}
+
+    default void told(LeaderProcess leader, int cell, Message.Gossip news) {}
+
+    default void proposed(LeaderProcess leader, Batch batch) {}
+
+    /** An event has entered a cell's history. */
+    default void recorded(int cell, Event event) {}
+
+    /** A batch has been committed and applied, after its events. */
+    default void committed(int cell, Applied applied) {}
+}

@@ -1,0 +1,182 @@
+package dev.tollgate.replay.world;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.Agent;
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.placement.Policy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** A whole cluster in one thread: an agent for each site, and a replica group for each cell. */
+public final class World {
+    private final Scheduler scheduler;
+    private final Network network;
+    private final Policy policy;
+    private final List<Agent> agents = new ArrayList<>();
+    private final List<ReplicaGroup> groups = new ArrayList<>();
+    private final Map<String, LeaderProcess> byNode = new HashMap<>();
+    private final long[] healthyMillicores;
+    private Watcher watcher = new Watcher() {};
+    private Tampering tampering = Tampering.NONE;
+    private Function<ReplicaGroup, LeaderProcess> addressing = ReplicaGroup::leader;
+    private LongSupplier clockOrigins = () -> 0;
+    private StaleFigures staleFigures = new StaleFigures(0);
+    private long newsLateness;
+
+    /** The built estate has every site and link that will ever exist, whether or not the founding charter does. */
+    public World(Estate built, Policy policy) {
+        this.policy = policy;
+        scheduler = new Scheduler();
+        network = new Network(built, scheduler);
+        healthyMillicores = new long[built.siteCount()];
+        Arrays.fill(healthyMillicores, Agent.FULLY_HEALTHY);
+        for (int site = 0; site < built.siteCount(); site++) {
+            agents.add(new Agent(built.site(site).name(), new AgentWires(site)));
+        }
+    }
+
+    /** Starts every cell, led by its first replica. */
+    public void found(ClusterConfig charter, Watcher watcher) {
+        this.watcher = watcher;
+        for (int cell = 0; cell < charter.cells().size(); cell++) {
+            groups.add(new ReplicaGroup(this, charter, cell));
+        }
+    }
+
+    public Scheduler scheduler() {
+        return scheduler;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public List<ReplicaGroup> groups() {
+        return groups;
+    }
+
+    public ReplicaGroup group(int cell) {
+        return groups.get(cell);
+    }
+
+    /** How much later than the network would bring them each cell hears the others' fills and prices. */
+    public void setNewsDelay(long micros) {
+        staleFigures = new StaleFigures(micros);
+    }
+
+    /** Holds up the whole of the news between cells, and so the loans too. */
+    public void setNewsLateness(long micros) {
+        newsLateness = micros;
+    }
+
+    public void setTampering(Tampering tampering) {
+        this.tampering = tampering;
+    }
+
+    /** Whom a sender takes for a cell's leader. */
+    public void setAddressing(Function<ReplicaGroup, LeaderProcess> addressing) {
+        this.addressing = addressing;
+    }
+
+    /** What each new leader's monotonic clock read at time 0. */
+    public void setClockOrigins(LongSupplier clockOrigins) {
+        this.clockOrigins = clockOrigins;
+    }
+
+    public void setHealthyMillicores(int site, long millicores) {
+        healthyMillicores[site] = millicores;
+    }
+
+    /** A site that is down routes and answers nothing, and its leaders crash. */
+    public void setSiteDown(int site, boolean down) {
+        network.setDown(site, down);
+        groups.stream()
+                .flatMap(group -> group.running().stream())
+                .filter(process -> down && process.site() == site)
+                .forEach(LeaderProcess::crash);
+    }
+
+    /** Carries a request from a site to a cell's leader, and the answer back. */
+    public void ask(int from, int cell, Request request, Consumer<Answer> reply) {
+        LeaderProcess leader = addressing.apply(groups.get(cell));
+        int site = leader.site();
+        network.send(
+                from,
+                site,
+                () -> leader.request(request, answer -> network.send(site, from, () -> reply.accept(answer))));
+    }
+
+    Policy policy() {
+        return policy;
+    }
+
+    Watcher watcher() {
+        return watcher;
+    }
+
+    Tampering tampering() {
+        return tampering;
+    }
+
+    long clockOrigin() {
+        return clockOrigins.getAsLong();
+    }
+
+    void register(LeaderProcess process) {
+        byNode.put(process.node(), process);
+    }
+
+    void sendNews(int from, int cell, Message.Gossip news) {
+        LeaderProcess leader = addressing.apply(groups.get(cell));
+        Message.Gossip sent = staleFigures.applyTo(news, cell, scheduler.now());
+        network.sendLate(from, leader.site(), newsLateness, () -> deliver(leader.node(), sent));
+    }
+
+    void sendProbe(int from, String site, Message.Probe probe) {
+        int to = network.estate().siteIndex(site);
+        network.send(from, to, () -> deliverToAgent(to, probe));
+    }
+
+    /** A late message reaches whoever leads at that node by then. */
+    private void deliver(String node, Message message) {
+        processAt(node).receive(message);
+    }
+
+    private void deliverToAgent(int site, Message message) {
+        agents.get(site).receive(message, healthyMillicores[site]);
+    }
+
+    private LeaderProcess processAt(String node) {
+        return requireNonNull(byNode.get(node));
+    }
+
+    private final class AgentWires implements Agent.Network {
+        private final int site;
+
+        AgentWires(int site) {
+            this.site = site;
+        }
+
+        @Override
+        public void sendToNode(String node, Message.Echo echo) {
+            network.send(site, processAt(node).site(), () -> deliver(node, echo));
+        }
+
+        @Override
+        public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
+            int to = network.estate().siteIndex(neighbour);
+            network.sendAcrossLink(site, to, () -> deliverToAgent(to, crossing));
+        }
+    }
+}
