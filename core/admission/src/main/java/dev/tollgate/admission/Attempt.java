@@ -60,6 +60,7 @@ final class Attempt {
     @Nullable
     Booking booking;
 
+    boolean planned;
     boolean decided;
 
     Attempt(Query query, double value, long arrivedAt) {

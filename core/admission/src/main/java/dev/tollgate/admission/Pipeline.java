@@ -171,6 +171,10 @@ final class Pipeline implements Booking.Listener {
         Verdict verdict = advise(
                 attempt.query,
                 draft != null ? draft.verdict() : planner.plan(attempt.query, valueNow(attempt), stocks));
+        if (!attempt.planned) {
+            attempt.planned = true;
+            term.pricing().planned(attempt.query, attempt.value, verdict, time.nowS());
+        }
         if (verdict instanceof Verdict.Place place) {
             Claims drafted = draft == null ? null : draft.claims();
             book(attempt, place.admission(), drafted != null ? drafted : claimsOf(attempt.query, place.admission()));
@@ -265,6 +269,7 @@ final class Pipeline implements Booking.Listener {
                 && term.patience().doubts(refusal, stocks)) {
             onShed.accept(attempt);
         } else {
+            term.pricing().refused(attempt.query, attempt.value, refusal, time.nowS());
             term.proposals()
                     .add(
                             new Entry.Reject(attempt.query, refusal),

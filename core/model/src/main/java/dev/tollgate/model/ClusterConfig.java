@@ -43,7 +43,7 @@ public record ClusterConfig(long version, Topology topology, List<Cell> cells, L
             sites.add(site);
         }
         sites.addAll(unplaced.values());
-        Topology next = new Topology(sites, edited.links(), edited.tenants());
+        Topology next = new Topology(sites, edited.links(), edited.tenants(), edited.admissionUsd());
         return new ClusterConfig(version + 1, next, CellLayout.extend(cells, next), resourceNames(resources, next));
     }
 

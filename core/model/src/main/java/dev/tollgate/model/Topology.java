@@ -2,13 +2,23 @@ package dev.tollgate.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** The sites, the links between them and the tenants' limits, as the operator writes them. */
-public record Topology(List<Site> sites, List<Link> links, List<TenantLimit> tenants) {
+/**
+ * The sites, the links between them and the tenants' limits, as the operator writes them.
+ *
+ * @param admissionUsd what admitting a query of value 1 is worth in dollars, or null to leave that to the prices
+ */
+public record Topology(
+        List<Site> sites,
+        List<Link> links,
+        List<TenantLimit> tenants,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double admissionUsd) {
     public static final int MAX_SITES = 1000;
 
     public Topology {
@@ -18,10 +28,19 @@ public record Topology(List<Site> sites, List<Link> links, List<TenantLimit> ten
         Require.distinctNames("sites", sites, Site::name);
         Require.distinctNames("tenants", tenants, TenantLimit::name);
         checkLinks(sites, links);
+        admissionUsd = admissionUsd == null ? null : Require.between("admission_usd", admissionUsd, 1e-6, 1e9);
+    }
+
+    public Topology(List<Site> sites, List<Link> links, List<TenantLimit> tenants) {
+        this(sites, links, tenants, null);
     }
 
     public Topology(List<Site> sites, List<Link> links) {
         this(sites, links, List.of());
+    }
+
+    public Topology withAdmissionUsd(@Nullable Double usd) {
+        return new Topology(sites, links, tenants, usd);
     }
 
     private static void checkLinks(List<Site> sites, List<Link> links) {

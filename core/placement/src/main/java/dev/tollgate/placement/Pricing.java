@@ -1,5 +1,6 @@
 package dev.tollgate.placement;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
@@ -18,6 +19,17 @@ public interface Pricing {
 
     /** A query has come to this cell. It is told once, before the first plan. */
     void offered(Query query, double value, double nowS);
+
+    /** A query has had its first plan. It is told once, however often the query is planned again. */
+    default void planned(Query query, double value, Verdict verdict, double nowS) {}
+
+    /** A query is rejected for good, after any wait. Cancellations are not told. */
+    default void refused(Query query, double value, Decision.Rejection rejection, double nowS) {}
+
+    /** For how long the query is expected to hold its reservation, going by its tenant's earlier queries. */
+    default double expectedS(Query query) {
+        return query.durationS();
+    }
 
     /** An admission is durable. */
     void admitted(Query query, Placement placement, double nowS);

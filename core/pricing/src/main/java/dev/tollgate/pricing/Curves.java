@@ -149,6 +149,10 @@ final class Curves {
      * larger than all the others gets a lower weight, or the bill alone would keep it from an idle site.
      */
     double usdWeight(Query query) {
+        Double admissionUsd = estate.topology().admissionUsd();
+        if (admissionUsd != null) {
+            return 1 / admissionUsd;
+        }
         double gb = Census.gb(query);
         double perGb = DOLLAR_WEIGHT * scale.valuePerGb();
         if (perGb * gb > MOST_SHIPPING_SHARE * query.value()) {

@@ -84,6 +84,11 @@ public final class LearnedPricing implements Pricing {
     }
 
     @Override
+    public double expectedS(Query query) {
+        return overruns.expectedS(query);
+    }
+
+    @Override
     public void admitted(Query query, Placement placement, double atS) {
         double durationS = overruns.expectedS(query);
         census.admitted(placement, durationS);
