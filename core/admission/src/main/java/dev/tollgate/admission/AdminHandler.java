@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 
 /** Answers operators: the cell's report, changes of topology, and fences. */
 final class AdminHandler {
+    private static final Answer NOT_THE_AMENDER = new Answer.Unavailable(
+            "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
+
     private final LeaderContext term;
     private final ResourceStates stocks;
     private final Exchange exchange;
@@ -45,12 +48,22 @@ final class AdminHandler {
             return;
         }
         if (!mayAmend()) {
-            reply.accept(new Answer.Unavailable(
-                    "Only the first cell that is not fenced changes the topology, once the others know of the fence."));
+            reply.accept(NOT_THE_AMENDER);
             return;
         }
         Entry entry = baseVersion == charter.version() ? new Entry.Amend(next) : new Entry.Barrier();
         term.proposals().add(entry, reply, outcome -> amended(next.topology(), baseVersion));
+    }
+
+    void raiseFeatureLevel(int level, Consumer<Answer> reply) {
+        ClusterConfig config = stocks.estate().charter();
+        if (config.featureLevel() >= level) {
+            sync(reply);
+        } else if (mayAmend()) {
+            term.proposals().add(new Entry.Amend(config.raisedTo(level)), reply, outcome -> synced());
+        } else {
+            reply.accept(NOT_THE_AMENDER);
+        }
     }
 
     void fence(String name, Consumer<Answer> reply) {

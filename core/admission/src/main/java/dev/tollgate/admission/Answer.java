@@ -1,42 +1,54 @@
 package dev.tollgate.admission;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.QueryRecord;
 import java.util.List;
 
 /** A leader's reply to a {@link Request}. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Answer {
     /** 200. */
+    @JsonTypeName("Recorded")
     record Recorded(QueryRecord record) implements Answer {}
 
     /** 409: the ID has another query, or a renewal found no lease held. */
+    @JsonTypeName("Conflict")
     record Conflict(QueryRecord record) implements Answer {}
 
     /** 202. */
+    @JsonTypeName("Pending")
     record Pending(String id) implements Answer {}
 
     /** 404. */
+    @JsonTypeName("Unknown")
     record Unknown(String id) implements Answer {}
 
     /** 400. */
+    @JsonTypeName("Invalid")
     record Invalid(String field, String problem) implements Answer {}
 
     /** 410: the cell is fenced. */
+    @JsonTypeName("Gone")
     record Gone(String why) implements Answer {}
 
     /** 429. Nothing was done. */
+    @JsonTypeName("Overloaded")
     record Overloaded(String why) implements Answer {}
 
     /** 503. It says nothing about the outcome, and the request is safe to send again. */
+    @JsonTypeName("Unavailable")
     record Unavailable(String why) implements Answer {}
 
+    @JsonTypeName("Quoted")
     record Quoted(Decision decision) implements Answer {}
 
     /** The reply to a sync, an amendment or a fence, once it is durable. */
+    @JsonTypeName("Synced")
     record Synced(long seq, ClusterConfig charter, List<String> fencedCells) implements Answer {}
 
+    @JsonTypeName("Reported")
     record Reported(CellReport report) implements Answer {}
 }

@@ -75,16 +75,27 @@ public final class Leader {
             backOffice.fence(fence.cell(), reply);
         } else if (request instanceof Request.Report) {
             backOffice.report(reply);
-        } else {
+        } else if (request instanceof Request.RaiseFeatureLevel raise) {
+            backOffice.raiseFeatureLevel(raise.level(), reply);
+        } else if (request instanceof Request.Sync) {
             backOffice.sync(reply);
+        } else {
+            reply.accept(new Answer.Invalid("", "A leader cannot serve " + request.getClass()));
         }
     }
 
     public void receive(Message message, long nowMicros) {
         time.moveTo(nowMicros);
-        boolean recovered = message instanceof Message.Echo echo
-                ? pipeline.proofs().hear(echo)
-                : message instanceof Message.Gossip news && exchange.hear(news);
+        boolean recovered;
+        if (message instanceof Message.Echo echo) {
+            recovered = pipeline.proofs().hear(echo);
+        } else if (message instanceof Message.Gossip news) {
+            recovered = exchange.hear(news);
+        } else if (message instanceof Message.Probe || message instanceof Message.Crossing) {
+            return; // Meant for an agent whose address this replica has taken over.
+        } else {
+            throw new IllegalArgumentException("A leader cannot take " + message.getClass());
+        }
         if (recovered) {
             pipeline.waitingRoom().somethingRecovered();
         }

@@ -7,15 +7,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What leaders and agents tell each other. Any of them may be lost, repeated, late or out of order. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Message {
     /** From a leader to a site, which answers, and sends a crossing over its link to each of {@code neighbours}. */
+    @JsonTypeName("Probe")
     record Probe(String replyTo, long epoch, long nonce, List<String> neighbours) implements Message {}
 
     /** From one site to the next. It must travel over their own link, and never around it. */
+    @JsonTypeName("Crossing")
     record Crossing(String replyTo, long epoch, long nonce, String from) implements Message {}
 
     /** From site {@code to} back to the leader: proof of the link, or of the site if {@code from} is the same. */
+    @JsonTypeName("Echo")
     record Echo(long epoch, long nonce, String from, String to, long healthyMillicores) implements Message {}
 
     /**

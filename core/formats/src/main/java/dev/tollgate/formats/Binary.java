@@ -38,6 +38,7 @@ public final class Binary {
         new Packed<>(Query.class, Packings::pack, Packings::query).addTo(module);
         new Packed<>(Placement.class, Packings::pack, Packings::placement).addTo(module);
         new Packed<>(Instant.class, Packings::pack, Packings::instant).addTo(module);
+        SealedConfig.addTo(module);
         return module;
     }
 

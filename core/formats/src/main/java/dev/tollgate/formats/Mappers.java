@@ -3,6 +3,7 @@ package dev.tollgate.formats;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -67,9 +68,17 @@ final class Mappers {
             List<NamedType> listed = super.findSubtypes(type);
             return listed == null && type.getRawType().isSealed() && type.hasAnnotation(JsonTypeInfo.class)
                     ? Arrays.stream(type.getRawType().getPermittedSubclasses())
-                            .map(NamedType::new)
+                            .map(subtype -> named(subtype, type.getAnnotation(JsonTypeInfo.class)))
                             .toList()
                     : listed;
+        }
+
+        /** Without the annotation Jackson would use the class's name, and a rename would then split a cluster. */
+        private static NamedType named(Class<?> subtype, JsonTypeInfo info) {
+            if (info.use() == JsonTypeInfo.Id.NAME && !subtype.isAnnotationPresent(JsonTypeName.class)) {
+                throw new IllegalStateException(subtype + " needs a @JsonTypeName.");
+            }
+            return new NamedType(subtype);
         }
 
         @Override

@@ -115,6 +115,8 @@ public final class Ledger {
         } else if (entry instanceof Entry.Note noted) {
             note = noted.figures();
             notedAtMs = timeMs;
+        } else if (!(entry instanceof Entry.Barrier)) {
+            throw new IllegalArgumentException("The ledger cannot apply " + entry.getClass());
         }
         return Accounts.DONE;
     }

@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,9 +12,16 @@ import java.util.Set;
  * The stored form of an {@link Estate}: everything on which all cells must agree.
  *
  * @param resources every resource that has ever existed. The list only grows, so an index never changes its meaning.
+ * @param featureLevel see {@link FeatureLevel}
  */
-public record ClusterConfig(long version, Topology topology, List<Cell> cells, List<String> resources) {
+public record ClusterConfig(
+        long version,
+        Topology topology,
+        List<Cell> cells,
+        List<String> resources,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int featureLevel) {
     public ClusterConfig {
+        FeatureLevel.requireKnown(featureLevel);
         cells = List.copyOf(cells);
         resources = List.copyOf(resources);
     }
@@ -24,7 +32,17 @@ public record ClusterConfig(long version, Topology topology, List<Cell> cells, L
     }
 
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
-        return new ClusterConfig(1, topology, cells, resourceNames(List.of(), topology));
+        return new ClusterConfig(1, topology, cells, resourceNames(List.of(), topology), FeatureLevel.LATEST);
+    }
+
+    /** The same version at another level, which only a cluster's founder may choose. */
+    public ClusterConfig foundedAt(int level) {
+        return new ClusterConfig(version, topology, cells, resources, level);
+    }
+
+    /** The next version, which differs only in its level. */
+    public ClusterConfig raisedTo(int level) {
+        return new ClusterConfig(version + 1, topology, cells, resources, level);
     }
 
     /** The next version. Sites keep their order and their cell, and a new one joins the cell nearest to it. */
@@ -44,7 +62,8 @@ public record ClusterConfig(long version, Topology topology, List<Cell> cells, L
         }
         sites.addAll(unplaced.values());
         Topology next = new Topology(sites, edited.links(), edited.tenants(), edited.admissionUsd());
-        return new ClusterConfig(version + 1, next, CellLayout.extend(cells, next), resourceNames(resources, next));
+        return new ClusterConfig(
+                version + 1, next, CellLayout.extend(cells, next), resourceNames(resources, next), featureLevel);
     }
 
     private static List<String> resourceNames(List<String> earlier, Topology topology) {

@@ -55,6 +55,11 @@ public final class Estate {
         return charter;
     }
 
+    /** Whether what that {@link FeatureLevel} added may be written and sent. Once true, it stays so. */
+    public boolean hasLevel(int featureLevel) {
+        return charter.featureLevel() >= featureLevel;
+    }
+
     public Topology topology() {
         return charter.topology();
     }

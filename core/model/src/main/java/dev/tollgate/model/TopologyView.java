@@ -14,14 +14,21 @@ public record TopologyView(
         Topology topology,
         List<Cell> cells,
         List<String> resources,
-        List<String> fencedCells) {
+        List<String> fencedCells,
+        int featureLevel) {
 
     public static TopologyView of(ClusterConfig charter, boolean latest, List<String> fencedCells) {
         return new TopologyView(
-                charter.version(), latest, charter.topology(), charter.cells(), charter.resources(), fencedCells);
+                charter.version(),
+                latest,
+                charter.topology(),
+                charter.cells(),
+                charter.resources(),
+                fencedCells,
+                charter.featureLevel());
     }
 
     public ClusterConfig charter() {
-        return new ClusterConfig(version, topology, cells, resources);
+        return new ClusterConfig(version, topology, cells, resources, featureLevel);
     }
 }

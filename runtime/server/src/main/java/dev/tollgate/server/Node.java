@@ -89,6 +89,12 @@ public final class Node implements AutoCloseable {
         if (replica != null) {
             new Standby(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
         }
+        new FeatureUpgrade(
+                        config,
+                        cluster,
+                        switchboard,
+                        () -> replica != null && config.name().equals(replica.leader()))
+                .start(loops.vertx());
         file.follow(changed -> {
             switchboard.usePeers(new Peers(changed));
             if (replica != null) {

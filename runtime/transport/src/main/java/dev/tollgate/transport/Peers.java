@@ -25,6 +25,13 @@ public final class Peers {
         return byName.get(name);
     }
 
+    /** The replicas and agents. */
+    public List<Peer> serving() {
+        return byName.values().stream()
+                .filter(peer -> peer.role() != Role.WORKER)
+                .toList();
+    }
+
     public List<Peer> replicasOf(String cell) {
         return replicasByCell.getOrDefault(cell, List.of());
     }

@@ -28,6 +28,9 @@ final class CellRoute {
         @Nullable
         Connection<Envelope> connectionTo(String name);
 
+        /** This node's question to them. */
+        Envelope.WhoLeads whoLeads();
+
         /** False if the envelope was dropped. */
         boolean send(String name, Envelope envelope);
     }
@@ -35,7 +38,7 @@ final class CellRoute {
     private static final long SEARCH_EVERY_MS = 100;
 
     /** Asking in good times too keeps a connection open to whichever replica leads next. */
-    private static final long KEEP_IN_TOUCH_MS = 10_000;
+    static final long KEEP_IN_TOUCH_MS = 10_000;
 
     final Throttle throttle = new Throttle();
 
@@ -179,7 +182,7 @@ final class CellRoute {
         long now = Monotonic.millis();
         if (now - searchedAtMs >= SEARCH_EVERY_MS) {
             searchedAtMs = now;
-            replicas.names().forEach(name -> replicas.send(name, new Envelope.WhoLeads()));
+            replicas.names().forEach(name -> replicas.send(name, replicas.whoLeads()));
         }
     }
 

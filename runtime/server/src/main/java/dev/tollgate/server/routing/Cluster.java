@@ -134,6 +134,11 @@ public final class Cluster {
         return CompletableFuture.completedFuture(new Answer.Gone("No other cell is left that is not fenced."));
     }
 
+    /** The name of the first cell that is not fenced. */
+    public String amendingCell() {
+        return nameOf(standingCells().findFirst().orElse(0));
+    }
+
     /** A sync of the cell that holds the newest topology. */
     public CompletableFuture<Answer> latestCharter() {
         return latestCharter.ask();

@@ -1,15 +1,17 @@
 package dev.tollgate.server.routing;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and agents send each other over the mesh. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Envelope {
     /** A message between leaders and agents. */
+    @JsonTypeName("Tell")
     record Tell(Message message) implements Envelope {}
 
     /**
@@ -18,19 +20,24 @@ public sealed interface Envelope {
      * @param cell named so that a wrong address can never get an ID decided away from its home
      * @param events what to read from the history once the request, a sync, is done
      */
+    @JsonTypeName("Ask")
     record Ask(
             int cell, long call, Request request, @Nullable EventRange events) implements Envelope {}
 
     /** The reply to an {@link Ask}. The page of events is in its public form. */
+    @JsonTypeName("Reply")
     record Reply(int cell, long call, Answer answer, byte @Nullable [] page) implements Envelope {}
 
     /** In place of a {@link Reply}, from a node that does not lead, or has stopped leading. */
+    @JsonTypeName("Declined")
     record Declined(int cell, long call, String by, String why) implements Envelope {}
 
-    /** To all the replicas of a cell. Only the leader answers. */
-    record WhoLeads() implements Envelope {}
+    /** To all the replicas of a cell, with the highest feature level that the sender can run. Only the leader answers. */
+    @JsonTypeName("WhoLeads")
+    record WhoLeads(@Nullable String node, int featureLevel) implements Envelope {}
 
     /** A hint, firsthand if it comes from the leader itself. A replica also gives it when it is taken for the leader. */
+    @JsonTypeName("Leads")
     record Leads(int cell, String leader, boolean firsthand) implements Envelope {}
 
     /** Up to {@code limit} events that follow {@code after}. */

@@ -36,6 +36,8 @@ final class ReplicaDesk {
             if (tell.message() instanceof Message.Gossip) {
                 correct(back);
             }
+        } else if (!(envelope instanceof Envelope.WhoLeads)) {
+            throw new IllegalArgumentException("A replica cannot take " + envelope.getClass());
         } else if (name.equals(replica.leader())) {
             back.accept(new Envelope.Leads(cell, name, true));
         }

@@ -6,6 +6,7 @@ import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Cell;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.EventLoops;
@@ -31,6 +32,8 @@ public final class Switchboard implements Agent.Network {
     private final NodeConfig config;
     private final Mesh<Envelope> mesh;
     private final List<CellRoute> routes = new ArrayList<>();
+
+    private final ReportedLevels levels = new ReportedLevels();
 
     private volatile Peers peers;
     private volatile @Nullable ReplicaDesk desk;
@@ -110,6 +113,11 @@ public final class Switchboard implements Agent.Network {
         mesh.sendToAny(peers.agentsOverLinkTo(neighbour), new Envelope.Tell(crossing));
     }
 
+    /** The other replicas and agents that have not lately reported that they can run the level. */
+    public List<NodeConfig.Peer> peersBelow(int featureLevel) {
+        return levels.below(featureLevel, peers.serving(), Monotonic.millis());
+    }
+
     public long openCalls() {
         return routes.stream().mapToLong(CellRoute::openCalls).sum();
     }
@@ -125,6 +133,9 @@ public final class Switchboard implements Agent.Network {
 
     private void receive(Envelope envelope, Consumer<Envelope> back) {
         ReplicaDesk replica = desk;
+        if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
+            levels.heard(question.node(), question.featureLevel(), Monotonic.millis());
+        }
         if (envelope instanceof Envelope.Reply reply) {
             routes.get(reply.cell()).finish(reply);
         } else if (envelope instanceof Envelope.Declined declined) {
@@ -182,6 +193,11 @@ public final class Switchboard implements Agent.Network {
         @Override
         public @Nullable Connection<Envelope> connectionTo(String name) {
             return Switchboard.this.connectionTo(name);
+        }
+
+        @Override
+        public Envelope.WhoLeads whoLeads() {
+            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST);
         }
 
         @Override

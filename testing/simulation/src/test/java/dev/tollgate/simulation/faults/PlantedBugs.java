@@ -78,8 +78,8 @@ final class PlantedBugs {
                 ClusterConfig charter = amend.charter();
                 Topology other = new Topology(
                         charter.topology().sites(), charter.topology().links());
-                return new Entry.Amend(
-                        new ClusterConfig(charter.version(), other, charter.cells(), charter.resources()));
+                return new Entry.Amend(new ClusterConfig(
+                        charter.version(), other, charter.cells(), charter.resources(), charter.featureLevel()));
             }
             return entry;
         });

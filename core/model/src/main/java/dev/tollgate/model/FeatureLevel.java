@@ -1,0 +1,27 @@
+package dev.tollgate.model;
+
+/**
+ * Numbers the sets of records, requests and messages that a cluster may use. The level in force is part of the {@link
+ * ClusterConfig}, and rises only once every replica and agent has reported that it can run the next.
+ */
+public final class FeatureLevel {
+    /** The first release, whose nodes report no level. */
+    public static final int ZERO = 0;
+
+    /** What the second release added. docs/upgrades.md lists it. */
+    public static final int ONE = 1;
+
+    /** The highest that this build can run, and the one at which it founds a cluster. */
+    public static final int LATEST = ONE;
+
+    private FeatureLevel() {}
+
+    static void requireKnown(int level) {
+        if (level > LATEST) {
+            throw new InvalidInputException(
+                    "feature_level",
+                    "is " + level + ", but this release runs up to level " + LATEST
+                            + ". A cluster cannot be downgraded once its level has risen. Run the later release.");
+        }
+    }
+}
