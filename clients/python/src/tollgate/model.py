@@ -15,6 +15,7 @@ class _RequiredInput(TypedDict):
 class Input(_RequiredInput, total=False):
     name: str
     output_gb: float
+    days: int
     splittable: bool
     group: str
     allowed_sites: list[str]

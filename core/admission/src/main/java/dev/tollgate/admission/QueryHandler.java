@@ -180,6 +180,6 @@ final class QueryHandler {
 
     /** The rejection of an ID that was cancelled before any query came answers every query. */
     private static Answer answer(Query asked, @Nullable Query recorded, QueryRecord record) {
-        return recorded == null || recorded.equals(asked) ? new Answer.Recorded(record) : new Answer.Conflict(record);
+        return recorded == null || asked.repeats(recorded) ? new Answer.Recorded(record) : new Answer.Conflict(record);
     }
 }

@@ -48,11 +48,17 @@ final class Packed<T> {
     }
 
     private T read(byte[] bytes) throws IOException {
-        Unpacker unpacker = new Unpacker(bytes);
-        long layout = unpacker.count();
-        if (layout != LAYOUT) {
-            throw new IOException("A " + type.getSimpleName() + " has the layout " + layout + ", of a later release.");
+        try {
+            Unpacker unpacker = new Unpacker(bytes);
+            long layout = unpacker.count();
+            if (layout != LAYOUT) {
+                throw new IOException(
+                        "A " + type.getSimpleName() + " has the layout " + layout + ", of a later release.");
+            }
+            return unpack.apply(unpacker);
+        } catch (RuntimeException damage) {
+            // Left as it is, a value that fails its checks would pass for a client's mistake.
+            throw new IOException("A packed " + type.getSimpleName() + " is damaged: " + damage, damage);
         }
-        return unpack.apply(unpacker);
     }
 }

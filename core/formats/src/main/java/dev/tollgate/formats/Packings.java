@@ -1,12 +1,22 @@
 package dev.tollgate.formats;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The packed layouts of queries and placements, which make up most of what is stored and sent. A stored format. */
 final class Packings {
+    /**
+     * Fields that came after the first release follow a query's inputs, each behind its tag and only if it is set.
+     * Tags go in rising order, and a reader stops at the first that it does not know.
+     */
+    private static final int DAYS_TAG = 1;
+
     private Packings() {}
 
     static void pack(Packer out, Query query) {
@@ -22,9 +32,26 @@ final class Packings {
         out.optional(query.computeSites(), Packer::texts);
         out.flag(query.singleSite());
         out.list(query.inputs(), Packings::pack);
+        if (query.inputs().stream().anyMatch(input -> input.days() != null)) {
+            out.count(DAYS_TAG);
+            query.inputs().forEach(input -> out.count(requireNonNullElse(input.days(), 0)));
+        }
     }
 
     static Query query(Unpacker in) {
+        Query query = firstFields(in);
+        if (in.takeTag(DAYS_TAG)) {
+            List<Input> inputs = new ArrayList<>();
+            for (Input input : query.inputs()) {
+                int days = (int) in.count();
+                inputs.add(days == 0 ? input : input.withDays(days));
+            }
+            query = query.withInputs(inputs);
+        }
+        return query;
+    }
+
+    private static Query firstFields(Unpacker in) {
         return new Query(
                 in.text(),
                 in.number(),

@@ -44,6 +44,13 @@ final class Unpacker {
         }
     }
 
+    /** Moves past the tag if it comes next. Tags are below 128, and so take one byte. */
+    boolean takeTag(int tag) {
+        boolean next = at < bytes.length && bytes[at] == tag;
+        at += next ? 1 : 0;
+        return next;
+    }
+
     boolean flag() {
         return count() != 0;
     }

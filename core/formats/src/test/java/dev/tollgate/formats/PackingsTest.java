@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,6 +14,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
+import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
 
@@ -54,9 +56,48 @@ class PackingsTest {
                 number + 3,
                 sites,
                 flag,
-                List.of(input, Input.of(List.of("sin"), 1, 2)));
+                List.of(input.withDays(flag ? (int) number : null), Input.of(List.of("sin"), 1, 2)));
 
         assertThat(Binary.decode(Binary.encode(query), Query.class)).isEqualTo(query);
+    }
+
+    /** So the first release, which stops after the inputs, reads the same query without its days. */
+    @Example
+    void daysOnlyAddBytesAtTheEnd() {
+        Input all = Input.of(List.of("a"), 1, 3);
+        Query plain = Query.of("q", 2, List.of(all, all));
+        Query recent = plain.withInputs(List.of(all, all.withDays(7)));
+
+        assertThat(packed(recent)).isEqualTo(packed(plain) + "010007");
+        assertThat(recent.repeats(plain)).isTrue();
+        assertThat(plain.repeats(recent)).isFalse();
+        assertThat(recent.repeats(plain.withInputs(List.of(all, all.withDays(8)))))
+                .isFalse();
+    }
+
+    @Property(seed = "3", tries = 5000)
+    void damagedBytesGiveAValueOrAnInputError(
+            @ForAll @IntRange(min = 6, max = 200) int at, @ForAll byte value, @ForAll boolean placement) {
+        Query query =
+                Query.of("q@a", 2, List.of(Input.of(List.of("a", "b"), 1, 3).withDays(300)));
+        Object original = placement
+                ? new Placement(
+                        List.of(new Placement.Part(0, 1, "a", List.of("b", "a"), List.of("a"))),
+                        new Placement.Reserved(Map.of("a", 3000L), Map.of("b>a", 7L)),
+                        0.5)
+                : query;
+        byte[] bytes = Binary.encode(original);
+        bytes[6 + at % (bytes.length - 6)] = value;
+        try {
+            assertThat(Binary.decode(bytes, original.getClass())).isNotNull();
+        } catch (UncheckedIOException damage) {
+            assertThat(damage).hasMessageFindingMatch("is damaged|of a later release");
+        }
+    }
+
+    /** Without Smile's header and the length. */
+    private static String packed(Query query) {
+        return HexFormat.of().formatHex(Binary.encode(query)).substring(12);
     }
 
     /** Stored data has these bytes. */

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * One table or file set that a query reads, and the work on it.
  *
  * @param name empty if it has none
- * @param sites the sites that hold a full copy
+ * @param sites the sites that hold all that it reads
  * @param splittable always false in a group
  * @param allowedSites null for all
+ * @param days how many of its table's newest days it reads, or null for all. No decision depends on it.
  */
 public record Input(
         String name,
@@ -22,7 +23,9 @@ public record Input(
         double outputGb,
         boolean splittable,
         @Nullable String group,
-        @Nullable List<String> allowedSites) {
+        @Nullable List<String> allowedSites,
+        @Nullable Integer days) {
+    public static final int MAX_DAYS = 100_000;
     private static final double MAX_GB = 1e7;
 
     public Input {
@@ -34,6 +37,30 @@ public record Input(
         group = group == null || group.isEmpty() ? null : Require.text("group", group, Query.MAX_TEXT);
         splittable = splittable && group == null;
         allowedSites = allowedSites == null ? null : Require.siteSet("allowed_sites", allowedSites);
+        if (days != null) {
+            Require.between("days", days, 1, MAX_DAYS);
+        }
+    }
+
+    /** A read of all of a table's days. */
+    public Input(
+            String name,
+            List<String> sites,
+            double gb,
+            double cores,
+            double outputGb,
+            boolean splittable,
+            @Nullable String group,
+            @Nullable List<String> allowedSites) {
+        this(name, sites, gb, cores, outputGb, splittable, group, allowedSites, null);
+    }
+
+    public Input withSites(List<String> other) {
+        return new Input(name, other, gb, cores, outputGb, splittable, group, allowedSites, days);
+    }
+
+    public Input withDays(@Nullable Integer other) {
+        return new Input(name, sites, gb, cores, outputGb, splittable, group, allowedSites, other);
     }
 
     /** A splittable input with no output, which may go anywhere. */
@@ -50,7 +77,8 @@ public record Input(
             @Nullable Double outputGb,
             @Nullable Boolean splittable,
             @Nullable String group,
-            @Nullable List<String> allowedSites) {
+            @Nullable List<String> allowedSites,
+            @Nullable Integer days) {
         return new Input(
                 requireNonNullElse(name, ""),
                 Require.present("sites", sites),
@@ -59,6 +87,7 @@ public record Input(
                 requireNonNullElse(outputGb, 0.0),
                 requireNonNullElse(splittable, true),
                 group,
-                allowedSites);
+                allowedSites,
+                days);
     }
 }

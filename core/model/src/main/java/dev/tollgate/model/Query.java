@@ -169,6 +169,29 @@ public record Query(
                 inputs);
     }
 
+    public Query withInputs(List<Input> other) {
+        return new Query(
+                id,
+                durationS,
+                value,
+                tenant,
+                labels,
+                resultSite,
+                maxWaitS,
+                maxUsd,
+                leaseS,
+                computeSites,
+                singleSite,
+                other);
+    }
+
+    /** Whether this query asks for what was recorded. Older releases store no {@code days}, so a record may lack them. */
+    public boolean repeats(Query recorded) {
+        return equals(recorded)
+                || withInputs(inputs.stream().map(input -> input.withDays(null)).toList())
+                        .equals(recorded);
+    }
+
     /** The cores of all the inputs together. */
     public double cores() {
         double cores = 0;
