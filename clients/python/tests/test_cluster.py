@@ -59,6 +59,25 @@ def test_a_block_outlives_lease_s_and_then_completes(client: Client) -> None:
         pytest.fail("an ended admission must not run again")
 
 
+def test_of_two_blocks_with_one_id_only_the_first_runs(client: Client) -> None:
+    asked = query()
+    with client.reserve(asked):
+        with pytest.raises(NotAdmitted, match="held by another"), client.reserve(asked):
+            pytest.fail("it ran twice")
+        with pytest.raises(Conflict), client.reserve({**asked, "duration_s": 61}):
+            pytest.fail("a different query ran")
+        assert client.submit(asked).may_run
+    assert lease_state(client, asked) == "completed"
+
+
+def test_a_submitted_query_can_be_resumed(client: Client) -> None:
+    asked = query()
+    client.submit(asked)
+    with client.resume(asked["id"]) as reservation:
+        assert reservation.may_run
+    assert lease_state(client, asked) == "completed"
+
+
 def test_an_exception_cancels(client: Client) -> None:
     asked = query()
     with pytest.raises(ZeroDivisionError), client.reserve(asked):

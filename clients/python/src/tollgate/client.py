@@ -2,9 +2,10 @@
 
 import logging
 import os
+import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 from urllib.parse import quote
 
@@ -14,6 +15,7 @@ from .model import Actual, Query, Record
 from .reservation import Reservation
 
 DEFAULT_LEASE_S = 30
+HOLDER_LABEL = "tollgate.holder"
 # After this a release is left to the lease's expiry, so that an outage does not hold up the caller's own error.
 RELEASE_PATIENCE_S = 10
 
@@ -33,15 +35,28 @@ class Client:
             [urls] if isinstance(urls, str) else urls, token and token.strip(), os.fspath(ca_file) if ca_file else None
         )
         self._patience_s = patience_s
+        # By ID, so that a repeat of an unanswered call is the same holder.
+        self._unanswered: dict[str, str] = {}
 
     @contextmanager
     def reserve(self, query: Query, *, on_lost: Callable[[str], None] | None = None) -> Iterator[Reservation]:
         """Submits the query, renews its lease while the block runs, and then completes it.
 
         It raises `NotAdmitted` in place of entering the block, and `LeaseLost` after a block that outran its lease. An
-        exception in the block cancels the query. `on_lost` is called with the reason, on another thread.
+        exception in the block cancels the query. `on_lost` is called with the reason, on another thread. Of all the
+        calls with one ID, in any process, at most one enters its block.
         """
-        reservation = self._admit(query, on_lost)
+        yield from self._hold(*self._admit(query), on_lost)
+
+    @contextmanager
+    def resume(self, query_id: str, *, on_lost: Callable[[str], None] | None = None) -> Iterator[Reservation]:
+        """As `reserve`, for a query that was admitted earlier and whose holder has gone."""
+        yield from self._hold(*self._renew(query_id, self._deadline()), on_lost)
+
+    def _hold(self, record: Record, asked_at: float, on_lost: Callable[[str], None] | None) -> Iterator[Reservation]:
+        if record.placement is None or not record.may_run:
+            raise NotAdmitted(record)
+        reservation = Reservation(record, record.placement, asked_at, lambda by: self._renew(record.id, by), on_lost)
         ending, body = "cancel", None
         try:
             yield reservation
@@ -85,19 +100,37 @@ class Client:
         """Closes the idle connections. A later call opens new ones."""
         self._nodes.close()
 
-    def _admit(self, query: Query, on_lost: Callable[[str], None] | None) -> Reservation:
+    def _admit(self, query: Query) -> tuple[Record, float]:
+        query_id = query.get("id", "")
+        _path(query_id)
+        labels = dict(query.get("labels") or {})
+        holder = labels.pop(HOLDER_LABEL, None) or self._unanswered.pop(query_id, None) or secrets.token_hex(8)
+        named: Query = {**query, "labels": {**labels, HOLDER_LABEL: holder}}
         try:
-            record, asked_at = self._submit(query)
+            record, asked_at = self._submit(named)
             # A promise counts from when it was asked for, so little may be left of it after a wait.
             left_s = asked_at + record.remaining_s - time.monotonic()
             if record.may_run and left_s < query.get("lease_s", DEFAULT_LEASE_S) / 2:
-                record, asked_at = self._renew(record.id, self._deadline())
-        except KeyboardInterrupt:
-            self._release(query["id"], "cancel", None)
+                return self._renew(record.id, self._deadline())
+        except Conflict:
+            # Without the holder's name, only a different query conflicts.
+            raise NotAdmitted(self.submit({**query, "labels": labels})) from None
+        except Unavailable:
+            self._unanswered.setdefault(query_id, holder)
             raise
-        if record.placement is None or not record.may_run:
-            raise NotAdmitted(record)
-        return Reservation(record, record.placement, asked_at, lambda by: self._renew(query["id"], by), on_lost)
+        except KeyboardInterrupt:
+            self._withdraw(named)
+            raise
+        return record, asked_at
+
+    def _withdraw(self, named: Query) -> None:
+        """Cancels a submit that was interrupted, unless the ID has gone to another holder."""
+        deadline = time.monotonic() + RELEASE_PATIENCE_S
+        with suppress(TollgateError):
+            path = _path(named["id"])
+            decided = self._nodes.call("GET", path, None, deadline).status == 200
+            if not decided or self._nodes.call("PUT", path, named, deadline).status == 200:
+                self._release(named["id"], "cancel", None)
 
     def _submit(self, query: Query) -> tuple[Record, float]:
         deadline = self._deadline() + query.get("max_wait_s", 0)

@@ -37,9 +37,11 @@ class Conflict(_AboutRecord):
 
 
 class NotAdmitted(_AboutRecord):
-    """The query was rejected, or its ID's admission has already ended. A new attempt needs a new ID."""
+    """The query was rejected, or its ID has run or is running elsewhere. A new attempt needs a new ID."""
 
     def __str__(self) -> str:
+        if self.record.may_run:
+            return f"{self.record.id} is held by another submitter. Use a new ID."
         if self.record.lease_state:
             return f"The lease of {self.record.id} has already ended: {self.record.lease_state}. Use a new ID."
         return f"{self.record.id} was rejected as {self.record.reason}. {self.record.message}"

@@ -42,6 +42,10 @@ public final class BlockingClient implements AutoCloseable {
         return await(client.reserve(query));
     }
 
+    public Reservation resume(String id) {
+        return await(client.resume(id));
+    }
+
     public QueryRecord submit(Query query) {
         return await(client.submit(query));
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
 public final class Reservation implements AutoCloseable {
     private final TollgateClient client;
+    private final boolean own;
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private volatile QueryRecord record;
     private volatile long promisedUntilUs;
@@ -21,9 +22,25 @@ public final class Reservation implements AutoCloseable {
     final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
 
     Reservation(TollgateClient client, QueryRecord record, long askedUs) {
+        this(client, record, askedUs, true);
+    }
+
+    private Reservation(TollgateClient client, QueryRecord record, long askedUs, boolean own) {
         this.client = client;
+        this.own = own;
         this.record = record;
         update(record, askedUs);
+    }
+
+    static Reservation ofAnother(TollgateClient client, QueryRecord record) {
+        Reservation reservation = new Reservation(client, record, 0, false);
+        reservation.abandon();
+        return reservation;
+    }
+
+    /** Whether another caller holds the lease. This one may then neither run the work nor end it. */
+    public boolean heldByAnother() {
+        return !own && record.mayRun();
     }
 
     public String id() {
@@ -61,12 +78,12 @@ public final class Reservation implements AutoCloseable {
 
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
         whileKept.set(null);
-        return record.mayRun() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
+        return own && record.mayRun() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
     }
 
     public CompletableFuture<QueryRecord> cancel() {
         whileKept.set(null);
-        return record.mayRun() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
+        return own && record.mayRun() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */

@@ -1,5 +1,6 @@
 package dev.tollgate.client;
 
+import dev.tollgate.model.Holder;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Json;
@@ -50,6 +51,7 @@ public final class TollgateClient implements AutoCloseable {
     private final Context context;
     private final Dispatcher dispatcher;
     private final LeaseKeeper keeper;
+    private final HolderNames holders = new HolderNames();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private TollgateClient(Context context, ClientOptions options) {
@@ -70,8 +72,20 @@ public final class TollgateClient implements AutoCloseable {
         return new BlockingClient(this);
     }
 
-    /** Submits the query and, if it is admitted, keeps its lease until the reservation is ended. */
+    /**
+     * Submits the query and, if it is admitted, keeps its lease until the reservation is ended. Of all the calls with
+     * one ID, in any process, at most one may run. A call that repeats an unanswered one counts as that call.
+     */
     public CompletableFuture<Reservation> reserve(Query query) {
+        if (Holder.isNamed(query)) {
+            return reserve(query, Holder.unnamed(query), () -> {});
+        }
+        String holder = holders.take(query.id());
+        return reserve(Holder.named(query, holder), query, () -> holders.keepForRetry(query.id(), holder));
+    }
+
+    /** As {@link #reserve}, but every caller with this ID and query is told that it may run. */
+    public CompletableFuture<Reservation> reserveShared(Query query) {
         Call submit = Call.submit(query);
         return kept(start(submit).thenCompose(reply -> withFreshLease(query, reply, submit.sentUs)));
     }
@@ -152,6 +166,20 @@ public final class TollgateClient implements AutoCloseable {
         if (!Context.isOnEventLoopThread()) {
             stopped.join();
         }
+    }
+
+    private CompletableFuture<Reservation> reserve(Query named, Query unnamed, Runnable ifFailed) {
+        Call submit = Call.submit(named);
+        return kept(start(submit)
+                .thenCompose(reply -> reply.status() == 409
+                        // Without the holder's name, only a different query conflicts.
+                        ? submit(unnamed).thenApply(record -> Reservation.ofAnother(this, record))
+                        : withFreshLease(named, reply, submit.sentUs))
+                .whenComplete((reservation, fault) -> {
+                    if (fault != null) {
+                        ifFailed.run();
+                    }
+                }));
     }
 
     /** A promise counts from when it was asked for, so little may be left of it after a long wait. */

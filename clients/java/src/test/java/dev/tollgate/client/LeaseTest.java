@@ -1,5 +1,7 @@
 package dev.tollgate.client;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tollgate.model.Holder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Lease;
@@ -107,6 +109,26 @@ class LeaseTest extends ClientRig {
             Thread.sleep(10);
         }
         assertThat(first.ops()).containsExactly("submit", "cancel");
+    }
+
+    @Test
+    void aCallThatRepeatsAnUnansweredOneIsTheSameHolderAndAnyOtherIsNot() {
+        BlockingClient client =
+                client(options -> options.withPatience(Duration.ofMillis(300))).blocking();
+        first.script = second.script = (op, id) -> FakeNode.problem(503, 0);
+        assertThatThrownBy(() -> client.reserve(query("q"))).isInstanceOf(TollgateException.class);
+        first.script = second.script = (op, id) -> FakeNode.held(id, 30);
+        client.reserve(query("q"));
+        assertThat(holders()).hasSize(1);
+        client.reserve(query("q"));
+        assertThat(holders()).hasSize(2);
+    }
+
+    private List<String> holders() {
+        return recorded.stream()
+                .map(exchange -> exchange.query().labels().get(Holder.LABEL))
+                .distinct()
+                .toList();
     }
 
     @Test

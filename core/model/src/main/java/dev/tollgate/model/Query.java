@@ -137,6 +137,22 @@ public record Query(
                 inputs);
     }
 
+    public Query withLabels(Map<String, String> other) {
+        return new Query(
+                id,
+                durationS,
+                value,
+                tenant,
+                other,
+                resultSite,
+                maxWaitS,
+                maxUsd,
+                leaseS,
+                computeSites,
+                singleSite,
+                inputs);
+    }
+
     public Query withMaxWaitS(double other) {
         return new Query(
                 id,
@@ -185,11 +201,15 @@ public record Query(
                 other);
     }
 
-    /** Whether this query asks for what was recorded. Older releases store no {@code days}, so a record may lack them. */
+    /**
+     * Whether this query asks for what was recorded. One that names no {@link Holder} repeats any holder's. Older releases
+     * store no {@code days}, so a record may lack them.
+     */
     public boolean repeats(Query recorded) {
-        return equals(recorded)
+        Query wanted = Holder.isNamed(this) ? recorded : Holder.unnamed(recorded);
+        return equals(wanted)
                 || withInputs(inputs.stream().map(input -> input.withDays(null)).toList())
-                        .equals(recorded);
+                        .equals(wanted);
     }
 
     /** The cores of all the inputs together. */

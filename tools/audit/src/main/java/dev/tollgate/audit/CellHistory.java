@@ -1,5 +1,6 @@
 package dev.tollgate.audit;
 
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
@@ -128,7 +129,9 @@ final class CellHistory {
         if (!cell.equals(homeOf(estate(), id))) {
             fault(Promise.DURABILITY, id + " is decided away from its home");
         }
-        facts.accept(new Fact.Decided(id, cell, seq, Fact.digest(query), Fact.digest(decision), grant));
+        long asked = Fact.digest(query);
+        long unnamed = query != null && Holder.isNamed(query) ? Fact.digest(Holder.unnamed(query)) : asked;
+        facts.accept(new Fact.Decided(id, cell, seq, asked, unnamed, Fact.digest(decision), grant));
     }
 
     private void release(Event.Release release) {

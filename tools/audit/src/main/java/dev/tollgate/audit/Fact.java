@@ -52,6 +52,7 @@ sealed interface Fact {
             String cell,
             long seq,
             long query,
+            long queryWithoutHolder,
             long decision,
             @Nullable Grant grant) implements Fact {}
 

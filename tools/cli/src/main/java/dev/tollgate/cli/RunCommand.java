@@ -58,13 +58,25 @@ final class RunCommand extends ClientCommand {
                     .exceptionally(fault -> fault)
                     .join();
             if (interrupted.isDone()) {
-                release(client.cancel(query.id()));
+                release(withdraw(client, query.id(), decided));
                 return INTERRUPTED;
             }
             Reservation reservation = BlockingClient.await(decided);
+            if (reservation.heldByAnother()) {
+                complain(query.id() + " is held by another submitter, so the command does not run here."
+                        + " Add --new-id for a new attempt.");
+                return REJECTED;
+            }
             announce(reservation.record(), query);
             return reservation.mayRun() ? run(reservation, query) : REJECTED;
         }
+    }
+
+    /** Once the ID is decided, only the answer tells whether its lease is this run's to end. */
+    private static CompletableFuture<QueryRecord> withdraw(
+            TollgateClient client, String id, CompletableFuture<Reservation> decided) {
+        return client.get(id)
+                .thenCompose(found -> found.record() == null ? client.cancel(id) : decided.thenCompose(Reservation::cancel));
     }
 
     private void announce(QueryRecord record, Query query) throws IOException {
@@ -85,7 +97,9 @@ final class RunCommand extends ClientCommand {
         boolean completed = false;
         try {
             Process process = start(reservation, placement);
-            completed = supervise(process, reservation, query);
+            try (Watchdog watchdog = Watchdog.over(process, reservation.remaining())) {
+                completed = supervise(process, watchdog, reservation, query);
+            }
             int status = process.waitFor();
             // A command that was stopped must not pass for one that finished.
             return completed || status != 0 ? status : REJECTED;
@@ -112,7 +126,7 @@ final class RunCommand extends ClientCommand {
     }
 
     /** Returns whether the command ended by itself. It is asked to stop early enough to be gone when the lease is. */
-    private boolean supervise(Process process, Reservation reservation, Query query) throws InterruptedException {
+    private boolean supervise(Process process, Watchdog watchdog, Reservation reservation, Query query) throws InterruptedException {
         ProcessFamily family = new ProcessFamily(process.toHandle());
         Duration grace = Duration.ofMillis(Math.min(LONGEST_GRACE_MS, (long) (query.leaseS() * 1000 / 5)));
         for (int turn = 0; !process.waitFor(WATCH_MS, TimeUnit.MILLISECONDS); turn++) {
@@ -127,6 +141,7 @@ final class RunCommand extends ClientCommand {
             if (turn % 10 == 0) {
                 family.refresh();
             }
+            watchdog.allow(left);
         }
         return !interrupted.isDone();
     }

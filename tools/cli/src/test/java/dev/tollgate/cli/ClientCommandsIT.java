@@ -1,5 +1,9 @@
 package dev.tollgate.cli;
 
+import java.util.List;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.client.Reservation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -63,6 +67,52 @@ class ClientCommandsIT {
         assertThat(tollgate("run", query, "--", "echo", "ran twice").expect(75))
                 .contains("--new-id")
                 .doesNotContain("ran twice");
+    }
+
+    @Test
+    void ofTwoRunsWithOneIdOnlyTheFirstRunsAndTheSecondLeavesItAlone() throws Exception {
+        Path query = query("twice@a", 1);
+        Launch first =
+                tollgate("run", query, "--", "sh", "-c", "echo started; until [ -e go ]; do sleep 0.1; done");
+        try {
+            first.awaitOutput("started");
+            assertThat(tollgate("run", query, "--", "echo", "ran twice").expect(75))
+                    .contains("held by another submitter")
+                    .doesNotContain("ran twice");
+            assertThat(tollgate("submit", query).expect(0)).contains("twice@a was admitted");
+            assertThat(state("twice@a")).isEqualTo(Lease.State.HELD);
+        } finally {
+            Files.createFile(folder.resolve("go"));
+        }
+        first.expect(0);
+        assertThat(state("twice@a")).isEqualTo(Lease.State.COMPLETED);
+        assertThat(tollgate("run", query("twice@a", 2), "--", "true").expect(2)).contains("different query");
+    }
+
+    @Test
+    void ofTwoReservationsWithOneIdOnlyTheFirstMayRunOrEndIt() {
+        Query query = Query.of("reserved@a", 60, List.of(Input.of(List.of("a"), 0, 1)));
+        try (Reservation first = client.reserve(query)) {
+            try (Reservation second = client.reserve(query)) {
+                assertThat(second.mayRun()).isFalse();
+                second.cancel().join();
+            }
+            assertThat(first.mayRun()).isTrue();
+            assertThat(state(query.id())).isEqualTo(Lease.State.HELD);
+        }
+    }
+
+    @Test
+    void theCommandOfAKilledRunIsStopped() throws Exception {
+        Launch run = startStubborn("killed@a");
+        List<ProcessHandle> family = run.process.descendants().toList();
+        try {
+            run.process.destroyForcibly();
+            Poll.until(Duration.ofSeconds(30), () -> state("killed@a") == Lease.State.EXPIRED);
+            assertChildIsGone("killed@a");
+        } finally {
+            family.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     @Test

@@ -78,7 +78,7 @@ final class Crowd implements AutoCloseable {
     CompletableFuture<Reservation> reserve(Query query) {
         long sentUs = ClientClock.micros();
         return clientOf(query.id())
-                .reserve(query)
+                .reserveShared(query)
                 .whenComplete((got, fault) -> observed.add(new Observed(
                         query,
                         sentUs,

@@ -61,7 +61,7 @@ final class Traffic {
         tally.sent(query, dueUs);
         undecided.add(query.id());
         follow(
-                clients.of(query.id()).reserve(query),
+                clients.of(query.id()).reserveShared(query),
                 reservation -> {
                     tally.decided(query, reservation.record().decision(), dueUs, running.size());
                     if (reservation.record().mayRun()) {

@@ -1,0 +1,33 @@
+package dev.tollgate.model;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The label by which a submitter says that it will run the query itself. Two holders' queries differ, so only the first
+ * is told that it may run, while its own retries still are.
+ */
+public final class Holder {
+    public static final String LABEL = "tollgate.holder";
+
+    private Holder() {}
+
+    public static boolean isNamed(Query query) {
+        return query.labels().containsKey(LABEL);
+    }
+
+    public static Query named(Query query, String holder) {
+        if (query.labels().size() == Query.MAX_LABELS && !isNamed(query)) {
+            throw new InvalidInputException(
+                    "labels", "leaves no place for " + LABEL + ". Give at most " + (Query.MAX_LABELS - 1) + ".");
+        }
+        Map<String, String> labels = new HashMap<>(query.labels());
+        labels.put(LABEL, holder);
+        return query.withLabels(labels);
+    }
+
+    public static Query unnamed(Query query) {
+        Map<String, String> labels = new HashMap<>(query.labels());
+        return labels.remove(LABEL) == null ? query : query.withLabels(labels);
+    }
+}
