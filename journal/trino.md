@@ -90,3 +90,30 @@ again 5 s after the verdict. What is still open is in the [limits](../docs/trino
 
 That run failed another case, through a fault of the test. It polled the gateway with 19 posts that never started, which
 held 7.6 of the site's 8 cores, so the next query was rightly refused. It now waits for their release.
+
+## Trusting a filter
+
+Trino 469 and older read only the first `state` of `/v1/query`. The router saw no running query, completed its lease, and
+then killed it. Asking the version would not help behind a proxy, and one request for each state costs seven round trips.
+So the filter is trusted only after a reply has held a state from the middle of the request, and until then the whole
+list is read. The deeper fault was to conclude anything from a filtered list. A lease is now completed only after the
+whole list has confirmed the absence, which also covers a state that a later Trino adds.
+
+## Posts that never start
+
+| option | why not, or why |
+| --- | --- |
+| Check credentials in the router | It would have to see every analyst's password or token. |
+| Hold a token amount, and admit the real size once the query shows | Every query would run unadmitted for up to a second, and short ones for all their life. |
+| A shorter start timeout alone | A steady flood still holds everything. |
+| A fixed cap on what is unstarted | A statement larger than the cap could never run, and stale posts would keep the cap full for 330 s. |
+| A cap beside the largest statement, a short queue, and cancelling the stale under pressure | Chosen. |
+
+The cost is that large statements pass one at a time. While any wait, the router lists the clusters ten times a second.
+
+## Transactions and spooling
+
+A transaction's ID first appears in the reply to `START TRANSACTION`, which does not pass the router. All transactions
+therefore go to one fixed cluster, which needs no state and survives a restart. A spooled segment's address is encrypted
+and names no query. Probing each cluster for it would fetch it twice, and a probe of its `ack` would delete it. The router
+instead replaces the client's list of encodings, and Trino sends the rows inline. No test runs a real spooling store.

@@ -1,6 +1,5 @@
 package dev.tollgate.client;
 
-import dev.tollgate.model.Holder;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Json;
@@ -9,6 +8,7 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TopologyView;

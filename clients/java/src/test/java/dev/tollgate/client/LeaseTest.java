@@ -1,9 +1,9 @@
 package dev.tollgate.client;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tollgate.model.Holder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import java.lang.ref.WeakReference;
 import java.time.Duration;

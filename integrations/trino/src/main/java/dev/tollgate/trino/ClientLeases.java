@@ -13,7 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Leases through the Java client. */
-record ClientLeases(TollgateClient client) implements Leases {
+final class ClientLeases implements Leases {
+    private static final Duration CAPACITIES_AGE = Duration.ofMinutes(1);
     private static final Logger LOG = LoggerFactory.getLogger(ClientLeases.class);
 
     private record Kept(Reservation reservation) implements Held {
@@ -33,9 +34,28 @@ record ClientLeases(TollgateClient client) implements Leases {
         }
     }
 
+    private final TollgateClient client;
+    private @Nullable CompletableFuture<Capacities> capacities;
+    private long capacitiesNanos;
+
+    ClientLeases(TollgateClient client) {
+        this.client = client;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Capacities> capacities() {
+        if (capacities == null
+                || capacities.isCompletedExceptionally()
+                || System.nanoTime() - capacitiesNanos > CAPACITIES_AGE.toNanos()) {
+            capacities = client.topology().thenApply(view -> Capacities.of(view.topology()));
+            capacitiesNanos = System.nanoTime();
+        }
+        return capacities;
+    }
+
     @Override
     public CompletableFuture<Held> reserve(Query query) {
-        return client.reserve(query).thenApply(Kept::new);
+        return client.reserveShared(query).thenApply(Kept::new);
     }
 
     @Override

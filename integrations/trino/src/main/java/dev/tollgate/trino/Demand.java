@@ -15,6 +15,7 @@ record Demand(RouterConfig config, Catalog catalog) {
     /** {@code sites} are those whose clusters can take it. */
     Query query(String id, Statement statement, List<String> sites) {
         SortedMap<String, Catalog.Table> tables = statement.touchesOnlyMetadata() ? new TreeMap<>() : tables(statement);
+        List<String> able = tables.isEmpty() ? servingMetadata(statement, sites) : sites;
         return new Query(
                 id,
                 config.durationS(),
@@ -25,9 +26,32 @@ record Demand(RouterConfig config, Catalog catalog) {
                 config.maxWaitS(),
                 null,
                 config.leaseS(),
-                sites,
+                able,
                 true,
-                tables.isEmpty() ? List.of(Input.of(sites, 0, config.minCores())) : inputs(tables));
+                tables.isEmpty() ? List.of(Input.of(able, 0, config.minCores())) : inputs(tables));
+    }
+
+    /** A cluster outside a table's {@code allowed_sites} may not know it, and must not read even its statistics. */
+    private List<String> servingMetadata(Statement statement, List<String> sites) {
+        List<String> named = Stream.concat(
+                        statement.tables().stream().filter(table -> !Catalog.isMetadata(table)),
+                        statement.prefixes().stream()
+                                .map(prefix -> prefix.replace(".information_schema", "") + ".*")
+                                .filter(prefix -> !Catalog.isMetadata(prefix)
+                                        && statement.tables().stream().allMatch(Catalog::isMetadata)))
+                .toList();
+        List<String> able = new ArrayList<>(sites);
+        for (String name : named) {
+            Catalog.Table entry = catalog.find(name);
+            if (entry != null && entry.allowedSites() != null) {
+                able.retainAll(entry.allowedSites());
+            }
+        }
+        if (able.isEmpty()) {
+            throw new Refusal("Of the clusters at " + sites + ", none is in the allowed_sites of "
+                    + String.join(" and ", named) + ".");
+        }
+        return able;
     }
 
     private SortedMap<String, Catalog.Table> tables(Statement statement) {

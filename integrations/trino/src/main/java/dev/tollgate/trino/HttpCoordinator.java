@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
@@ -32,8 +31,11 @@ final class HttpCoordinator implements Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(HttpCoordinator.class);
     private static final int TIMEOUT_MS = 5000;
     private static final Set<String> ENDED = Set.of("FINISHED", "FAILED");
-    private static final String NOT_ENDED = "?state=QUEUED&state=WAITING_FOR_RESOURCES&state=DISPATCHING"
-            + "&state=PLANNING&state=STARTING&state=RUNNING&state=FINISHING";
+    private static final List<String> NOT_ENDED =
+            List.of("QUEUED", "WAITING_FOR_RESOURCES", "DISPATCHING", "PLANNING", "STARTING", "RUNNING", "FINISHING");
+
+    /** A reader of only the first or only the last {@code state} would list no query in any of these. */
+    private static final List<String> INNER_STATES = NOT_ENDED.subList(1, NOT_ENDED.size() - 1);
 
     private record Info(@JsonProperty("queryId") String queryId, String state, JsonNode session) {
         Listed listed() {
@@ -48,6 +50,9 @@ final class HttpCoordinator implements Coordinator {
     private final RouterConfig.Cluster cluster;
     private final HttpClient http;
     private final MultiMap headers = HttpHeaders.headers();
+
+    /** Trino 469 and older read one {@code state} and ignore the rest, so the filter is not trusted until it is proven. */
+    private volatile boolean filtersByAllStates;
 
     HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
         this.cluster = cluster;
@@ -68,12 +73,26 @@ final class HttpCoordinator implements Coordinator {
 
     @Override
     public CompletableFuture<List<Listed>> queries(boolean endedToo) {
-        return send(HttpMethod.GET, endedToo ? "" : NOT_ENDED, "", HttpResponseExpectation.SC_OK)
-                .map(body -> Arrays.stream(Json.parseReply(body.getBytes(), Info[].class))
-                        .map(Info::listed)
-                        .toList())
+        return (endedToo ? list("") : notEnded())
+                .map(infos -> infos.stream().map(Info::listed).toList())
+                // It may come back as another version.
+                .onFailure(fault -> filtersByAllStates = false)
                 .toCompletionStage()
                 .toCompletableFuture();
+    }
+
+    private Future<List<Info>> notEnded() {
+        return list("?state=" + String.join("&state=", NOT_ENDED)).compose(infos -> {
+            if (infos.stream().anyMatch(info -> INNER_STATES.contains(info.state()))) {
+                filtersByAllStates = true;
+            }
+            return filtersByAllStates ? Future.succeededFuture(infos) : list("");
+        });
+    }
+
+    private Future<List<Info>> list(String filter) {
+        return send(HttpMethod.GET, filter, "", HttpResponseExpectation.SC_OK)
+                .map(body -> List.of(Json.parseReply(body.getBytes(), Info[].class)));
     }
 
     @Override

@@ -19,6 +19,9 @@ interface Leases {
         void abandon();
     }
 
+    /** They may be a minute old. */
+    CompletableFuture<Capacities> capacities();
+
     CompletableFuture<Held> reserve(Query query);
 
     CompletableFuture<Held> resume(String id);

@@ -10,14 +10,17 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,15 @@ final class Router {
      * which has no arrow, so no client can name these groups.
      */
     private static final String GROUP_PREFIX = "tollgate\u2192";
+
+    private static final String TRANSACTION = "X-Trino-Transaction-Id";
+
+    /**
+     * A spooled segment's address names no query, so the gateway could not tell which cluster has it. Trino sends the rows
+     * inline if it knows none of the client's encodings. The gateway replaces a header only if the case matches.
+     */
+    private static final Map<String, String> NO_SPOOLING =
+            Map.of("X-Trino-Query-Data-Encoding", "none", "x-trino-query-data-encoding", "none");
 
     private static final Pattern OWN_ID = Pattern.compile("trino-[0-9a-f-]{36}(@[\\w.-]{1,63})?");
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
@@ -49,12 +61,19 @@ final class Router {
     private final RouterConfig config;
     private final Supplier<Catalog> catalog;
     private final Leases leases;
+    private final StartGate gate;
     private final Map<String, SiteWatch> watches;
 
-    Router(RouterConfig config, Supplier<Catalog> catalog, Leases leases, Map<String, SiteWatch> watches) {
+    Router(
+            RouterConfig config,
+            Supplier<Catalog> catalog,
+            Leases leases,
+            StartGate gate,
+            Map<String, SiteWatch> watches) {
         this.config = config;
         this.catalog = catalog;
         this.leases = leases;
+        this.gate = gate;
         this.watches = watches;
     }
 
@@ -62,11 +81,19 @@ final class Router {
         return OWN_ID.matcher(traceToken).matches();
     }
 
-    /** Never fails: whatever goes wrong is a refusal. {@code traced} says whether the client sent a trace token. */
-    CompletableFuture<Route> route(JsonNode request, boolean traced) {
+    /** Never fails: whatever goes wrong is a refusal. {@code headers} gives the client's, by name in any case. */
+    CompletableFuture<Route> route(JsonNode request, Function<String, @Nullable String> headers) {
         return CompletableFuture.completedFuture(request)
-                .thenCompose(asked -> decide(asked, traced))
+                .thenCompose(asked -> decide(asked, headers))
                 .exceptionally(fault -> Route.refused(explain(fault)));
+    }
+
+    /** Call it several times a second. While statements wait at the gate, it learns sooner which have started. */
+    void hurry() {
+        if (gate.hasQueue()) {
+            watches.values().forEach(SiteWatch::list);
+        }
+        gate.advance();
     }
 
     /** Takes an event of Trino's HTTP listener. Only that of a completion has an end time. */
@@ -79,7 +106,7 @@ final class Router {
         }
     }
 
-    private CompletableFuture<Route> decide(JsonNode request, boolean traced) {
+    private CompletableFuture<Route> decide(JsonNode request, Function<String, @Nullable String> headers) {
         List<String> sites = config.clusters().stream()
                 .map(RouterConfig.Cluster::site)
                 .filter(site -> watch(site).usable())
@@ -93,22 +120,45 @@ final class Router {
         if (!Statement.isIn(request)) {
             return CompletableFuture.completedFuture(Route.to(sites.get(0), Map.of()));
         }
-        if (traced) {
+        if (headers.apply(TRACE_TOKEN) != null) {
             // The gateway would send both if they differ in case, and Trino would keep the client's.
             throw new Refusal("The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
         String id = "trino-" + UUID.randomUUID() + (config.site() == null ? "" : "@" + config.site());
-        Query query = new Demand(config, catalog.get()).query(id, Statement.of(request), sites);
+        Statement statement = Statement.of(request);
+        List<String> able = statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites;
+        Query query = new Demand(config, catalog.get()).query(id, statement, able);
+        return leases.capacities()
+                .thenCompose(capacities -> gate.enter(capacities.share(query.cores(), able))
+                        .thenCompose(pass -> admit(query, sites, capacities, pass)));
+    }
+
+    /** Only the cluster that began a transaction knows it, and nothing tells the router which one that was. */
+    private List<String> transactionSite(List<String> usable) {
+        String site = config.clusters().get(0).site();
+        if (!usable.contains(site)) {
+            throw new Refusal("Transactions run at " + site + ", whose cluster cannot be used now." + complaints());
+        }
+        return List.of(site);
+    }
+
+    private CompletableFuture<Route> admit(
+            Query query, List<String> usable, Capacities capacities, StartGate.Pass pass) {
         return leases.reserve(query)
                 .whenComplete((lease, fault) -> {
                     if (fault != null && cause(fault) instanceof TollgateException failed && failed.status() == 0) {
-                        leases.cancel(id); // It may have been admitted all the same.
+                        leases.cancel(query.id()); // It may have been admitted all the same.
                     }
                 })
-                .thenApply(lease -> follow(lease, sites));
+                .thenApply(lease -> follow(lease, usable, capacities, pass))
+                .whenComplete((route, fault) -> {
+                    if (fault != null || !route.errors().isEmpty()) {
+                        pass.leave();
+                    }
+                });
     }
 
-    private Route follow(Leases.Held lease, List<String> sites) {
+    private Route follow(Leases.Held lease, List<String> sites, Capacities capacities, StartGate.Pass pass) {
         Decision decision = lease.decision();
         if (decision instanceof Decision.Rejection no) {
             String absent =
@@ -119,8 +169,13 @@ final class Router {
             return Route.refused("Its lease " + decision.id() + " ended before it could start. Try again.");
         }
         String site = requireNonNull(SiteWatch.siteOf(decision));
-        watch(site).expect(lease);
-        return Route.to(site, Map.of(TRACE_TOKEN, decision.id()));
+        pass.admitted(
+                site,
+                capacities.share(((Decision.Admission) decision).placement().reserved()));
+        watch(site).expect(lease, pass);
+        Map<String, String> headers = new HashMap<>(config.sharedSpooling() ? Map.of() : NO_SPOOLING);
+        headers.put(TRACE_TOKEN, decision.id());
+        return Route.to(site, headers);
     }
 
     private String complaints() {

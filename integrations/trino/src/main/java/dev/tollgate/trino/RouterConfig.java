@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The router's file. Its paths count from the file's folder.
  *
  * @param site where the router is, which makes the nearest cell its queries' home; null for any cell
+ * @param sharedSpooling whether any cluster can serve any other's spooled segments
  */
 public record RouterConfig(
         Address listen,
@@ -28,7 +29,8 @@ public record RouterConfig(
         double maxCores,
         double maxWaitS,
         double leaseS,
-        double startTimeoutS) {
+        double startTimeoutS,
+        boolean sharedSpooling) {
     /** Every caller must show a certificate from the authority. */
     public record Security(String authority, String certificate, String key) {
         public Security {
@@ -88,7 +90,8 @@ public record RouterConfig(
             @Nullable Double maxCores,
             @Nullable Double maxWaitS,
             @Nullable Double leaseS,
-            @Nullable Double startTimeoutS) {
+            @Nullable Double startTimeoutS,
+            @Nullable Boolean sharedSpooling) {
         return new RouterConfig(
                 Address.parse("listen", listen),
                 Require.present("security", security),
@@ -102,6 +105,7 @@ public record RouterConfig(
                 requireNonNullElse(maxWaitS, 0.0),
                 requireNonNullElse(leaseS, 60.0),
                 // By default Trino lets a client start its query up to 5 minutes after posting it.
-                requireNonNullElse(startTimeoutS, 330.0));
+                requireNonNullElse(startTimeoutS, 330.0),
+                requireNonNullElse(sharedSpooling, false));
     }
 }

@@ -40,6 +40,8 @@ public final class RouterServer implements AutoCloseable {
     /** The gateway passes the client's headers on, and with them its prepared statements. Trino's limit is 2 MB. */
     private static final int MAX_HEADER_BYTES = 2 << 20;
 
+    private static final int HURRY_MS = 100;
+
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setEventLoopPoolSize(2)
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
@@ -68,11 +70,13 @@ public final class RouterServer implements AutoCloseable {
     private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, Leases leases) throws IOException {
         Duration startTimeout = Duration.ofMillis((long) (config.startTimeoutS() * 1000));
         Map<String, SiteWatch> watches = new HashMap<>();
+        StartGate gate = new StartGate(watches.keySet(), System::nanoTime);
         for (RouterConfig.Cluster cluster : config.clusters()) {
             Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);
-            watches.put(cluster.site(), new SiteWatch(cluster, coordinator, leases, startTimeout, System::nanoTime));
+            watches.put(
+                    cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, System::nanoTime));
         }
-        Router router = new Router(config, catalog, leases, watches);
+        Router router = new Router(config, catalog, leases, gate, watches);
         try {
             vertx.createHttpServer(options(config.security(), folder))
                     .requestHandler(request -> handle(router, request))
@@ -86,6 +90,7 @@ public final class RouterServer implements AutoCloseable {
         }
         vertx.setPeriodic(
                 0, SiteWatch.PERIOD.toMillis(), timer -> watches.values().forEach(SiteWatch::sweep));
+        vertx.setPeriodic(HURRY_MS, timer -> router.hurry());
         LOG.info("Routing at https://{}/route", config.listen());
     }
 
@@ -119,7 +124,7 @@ public final class RouterServer implements AutoCloseable {
     }
 
     private static void route(Router router, HttpServerRequest request, JsonNode body) {
-        Future.fromCompletionStage(router.route(body, request.headers().contains(Router.TRACE_TOKEN)))
+        Future.fromCompletionStage(router.route(body, request::getHeader))
                 .onSuccess(route -> request.response()
                         .putHeader("Content-Type", "application/json")
                         .end(MAPPER.valueToTree(route).toString()));

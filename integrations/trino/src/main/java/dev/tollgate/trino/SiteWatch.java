@@ -3,8 +3,8 @@ package dev.tollgate.trino;
 import dev.tollgate.model.Decision;
 import dev.tollgate.trino.Coordinator.Listed;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +27,9 @@ final class SiteWatch {
     /** The long list, with ended queries, is read at most this often. */
     private static final Duration LONG_LIST_PERIOD = Duration.ofSeconds(5);
 
+    /** A query's event, which has the figures of what it used, gets until the next sweep to arrive. */
+    private static final Duration EVENT_WAIT = PERIOD.multipliedBy(3).dividedBy(4);
+
     private static final int MAX_GIVEN_UP = 10_000;
     private static final Logger LOG = LoggerFactory.getLogger(SiteWatch.class);
 
@@ -40,11 +43,24 @@ final class SiteWatch {
         @Nullable
         String queryId;
 
+        /** Null for one that was taken over. */
+        StartGate.@Nullable Pass pass;
+
         boolean doomed;
+
+        /** Whether it was missing from the last list, and since when. */
         boolean over;
+
+        long overNanos;
 
         Run(long sinceNanos) {
             this.sinceNanos = sinceNanos;
+        }
+
+        void leaveGate() {
+            if (pass != null) {
+                pass.leave();
+            }
         }
     }
 
@@ -52,9 +68,10 @@ final class SiteWatch {
     private final Coordinator coordinator;
     private final Sight sight;
     private final Leases leases;
+    private final StartGate gate;
     private final Duration startTimeout;
     private final LongSupplier nanos;
-    private final Map<String, Run> runs = new HashMap<>();
+    private final Map<String, Run> runs = new LinkedHashMap<>();
 
     /** The list that is on its way may still show these as running. */
     private final Set<String> endedWhileListing = new HashSet<>();
@@ -71,12 +88,14 @@ final class SiteWatch {
             RouterConfig.Cluster cluster,
             Coordinator coordinator,
             Leases leases,
+            StartGate gate,
             Duration startTimeout,
             LongSupplier nanos) {
         site = cluster.site();
         sight = new Sight(cluster);
         this.coordinator = coordinator;
         this.leases = leases;
+        this.gate = gate;
         this.startTimeout = startTimeout;
         this.nanos = nanos;
     }
@@ -98,9 +117,10 @@ final class SiteWatch {
         return sight.blind() ? " " + sight.cure() : "";
     }
 
-    synchronized void expect(Leases.Held lease) {
+    synchronized void expect(Leases.Held lease, StartGate.Pass pass) {
         Run run = new Run(nanos.getAsLong());
         run.lease = lease;
+        run.pass = pass;
         runs.put(lease.decision().id(), run);
     }
 
@@ -119,12 +139,18 @@ final class SiteWatch {
         Run run = runs.remove(id);
         if (run != null && run.lease != null) {
             run.lease.abandon();
+            run.leaveGate();
         }
     }
 
     /** Call it once every {@link #PERIOD}. Kills do not wait for the list, which may be slow. */
     synchronized void sweep() {
         runs.forEach(this::enforce);
+        list();
+    }
+
+    /** Call it sooner than the next sweep to learn which statements have started. */
+    synchronized void list() {
         if (listing) {
             return;
         }
@@ -144,8 +170,14 @@ final class SiteWatch {
         });
     }
 
-    /** A query that starts and ends between two sweeps shows only among the ended. */
+    /**
+     * A query that starts and ends between two sweeps shows only among the ended. One that has left the short list may
+     * only be in a state that the filter does not name.
+     */
     private boolean needsLongList(long nowNanos) {
+        if (runs.values().stream().anyMatch(run -> run.over && nowNanos - run.overNanos >= EVENT_WAIT.toNanos())) {
+            return true;
+        }
         long dueNanos = nowNanos - LONG_LIST_PERIOD.toNanos();
         return longListNanos - dueNanos <= 0
                 && (sight.needsLongList()
@@ -178,7 +210,7 @@ final class SiteWatch {
             }
             if (!query.ended()) {
                 running.add(id);
-                seen(id, query.queryId());
+                seen(id, query.queryId()).over = false;
             } else if (runs.containsKey(id)) {
                 seen(id, query.queryId());
             } else if (!everListed) {
@@ -187,20 +219,22 @@ final class SiteWatch {
             }
         }
         everListed = true;
-        Map.copyOf(runs).forEach((id, run) -> {
+        new LinkedHashMap<>(runs).forEach((id, run) -> {
             if (!running.contains(id)) {
-                missing(id, run, askedNanos);
+                missing(id, run, endedToo, askedNanos);
             }
         });
     }
 
-    private void seen(String id, String queryId) {
+    private Run seen(String id, String queryId) {
         boolean known = runs.containsKey(id);
         Run run = runs.computeIfAbsent(id, key -> new Run(nanos.getAsLong()));
         run.queryId = queryId;
+        run.leaveGate();
         if (!known) {
             var unused = leases.resume(id).whenComplete((lease, fault) -> resumed(id, run, lease));
         }
+        return run;
     }
 
     private synchronized void resumed(String id, Run run, Leases.@Nullable Held lease) {
@@ -226,15 +260,22 @@ final class SiteWatch {
         }
     }
 
-    private void missing(String id, Run run, long askedNanos) {
+    private void missing(String id, Run run, boolean endedToo, long askedNanos) {
         if (run.over) {
-            complete(id);
+            if (endedToo && askedNanos - run.overNanos >= EVENT_WAIT.toNanos()) {
+                complete(id);
+            }
         } else if (run.queryId != null) {
-            // Its event, which has the figures of what it used, gets one more sweep in which to arrive.
             run.over = true;
-        } else if (sight.proven() && askedNanos - run.sinceNanos > startTimeout.toNanos()) {
+            run.overNanos = askedNanos;
+        } else if (sight.proven() && isTooLate(Duration.ofNanos(askedNanos - run.sinceNanos))) {
             giveUp(id);
         }
+    }
+
+    private boolean isTooLate(Duration unstarted) {
+        return unstarted.compareTo(startTimeout) > 0
+                || (unstarted.compareTo(StartGate.GRACE) > 0 && gate.crowded(site));
     }
 
     private void giveUp(String id) {

@@ -5,14 +5,23 @@ import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the gateway found out about a statement.
  *
  * @param type the name of its class in Trino's parser, such as Query or ShowTables
+ * @param prefixes the schemas that it names, such as {@code hive.sales}, or else its catalogs
  * @param catalog the session's, or empty; so is {@code schema}
  */
-record Statement(String user, String sql, String type, List<String> tables, String catalog, String schema) {
+record Statement(
+        String user,
+        String sql,
+        String type,
+        List<String> tables,
+        List<String> prefixes,
+        String catalog,
+        String schema) {
     private static final Set<String> SIGN_INS = Set.of("/ui/login", "/ui/preview/auth/login");
 
     /** Every post counts unless it is known not to, since many spellings of a path reach Trino's statements. */
@@ -41,18 +50,30 @@ record Statement(String user, String sql, String type, List<String> tables, Stri
         }
         List<String> tables = new ArrayList<>();
         parsed.path("tables").forEach(table -> tables.add(table.asText()));
+        List<String> prefixes = new ArrayList<>();
+        parsed.path(parsed.path("catalogSchemas").isEmpty() ? "catalogs" : "catalogSchemas")
+                .forEach(prefix -> prefixes.add(prefix.asText()));
         return new Statement(
                 request.path("trinoRequestUser").path("user").asText(Query.DEFAULT_TENANT),
                 parsed.path("body").asText(),
                 type,
                 tables,
+                prefixes,
                 parsed.path("defaultCatalog").asText(""),
                 parsed.path("defaultSchema").asText(""));
+    }
+
+    /** {@code transactionId} is the client's header, which says NONE outside a transaction. */
+    boolean isOfTransaction(@Nullable String transactionId) {
+        return type.equals("StartTransaction")
+                || (transactionId != null
+                        && !transactionId.isBlank()
+                        && !transactionId.strip().equalsIgnoreCase("NONE"));
     }
 
     /** Types that are not listed may work on data, so a new one is charged for its tables. */
     boolean touchesOnlyMetadata() {
         return type.matches(
-                "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView");
+                "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView|CreateSchema");
     }
 }

@@ -28,12 +28,14 @@ final class Bench {
             tables:
               - {name: hive.sales.orders, sites: [fra], gb: 30}
               - {name: hive.sales.pay, sites: [fra], gb: 10, allowed_sites: [fra]}
+              - {name: hive.us.*, sites: [iad], gb: 5, allowed_sites: [iad]}
               - {name: hive.web.*, sites: [iad], gb: 1000}
             """, Catalog.class);
 
     static final class FakeCoordinator implements Coordinator {
         final Map<String, Listed> queries = new HashMap<>(Map.of("old", new Listed("old", "bob", "", true)));
         final Set<String> hiddenUsers = new HashSet<>();
+        final Set<String> inUnknownState = new HashSet<>();
         final List<String> killed = new ArrayList<>();
 
         /** Answers wait for it. */
@@ -50,7 +52,7 @@ final class Bench {
         @Override
         public CompletableFuture<List<Listed>> queries(boolean endedToo) {
             List<Listed> now = queries.values().stream()
-                    .filter(query -> endedToo || !query.ended())
+                    .filter(query -> endedToo || !(query.ended() || inUnknownState.contains(query.queryId())))
                     .filter(query -> !hiddenUsers.contains(query.user()))
                     .toList();
             return answer.thenApply(go -> now);
@@ -67,6 +69,7 @@ final class Bench {
     final FakeCoordinator iad = new FakeCoordinator();
     Router router;
     private Map<String, SiteWatch> watches;
+    private StartGate gate;
     private long nanos;
 
     Bench() {
@@ -92,8 +95,9 @@ final class Bench {
 
     void restart() {
         leases.renewed.clear();
+        gate = new StartGate(List.of("fra", "iad"), () -> nanos);
         watches = Map.of("fra", watch("fra", fra), "iad", watch("iad", iad));
-        router = new Router(parse(CONFIG, RouterConfig.class), () -> CATALOG, leases, watches);
+        router = new Router(parse(CONFIG, RouterConfig.class), () -> CATALOG, leases, gate, watches);
         pass(1);
     }
 
@@ -101,11 +105,16 @@ final class Bench {
         for (int i = 0; i < seconds; i++) {
             nanos += SiteWatch.PERIOD.toNanos();
             watches.values().forEach(SiteWatch::sweep);
+            router.hurry();
         }
     }
 
     Router.Route route(ObjectNode request) {
-        return router.route(request, false).join();
+        return post(request, Map.of()).join();
+    }
+
+    CompletableFuture<Router.Route> post(ObjectNode request, Map<String, String> headers) {
+        return router.route(request, headers::get);
     }
 
     /** Has a query admitted at fra, and returns its ID. */
@@ -120,6 +129,6 @@ final class Bench {
                 .filter(each -> each.site().equals(site))
                 .findAny()
                 .orElseThrow();
-        return new SiteWatch(cluster, coordinator, leases, Duration.ofSeconds(30), () -> nanos);
+        return new SiteWatch(cluster, coordinator, leases, gate, Duration.ofSeconds(30), () -> nanos);
     }
 }

@@ -22,6 +22,7 @@ final class FakeLeases implements Leases {
     final Map<String, Actual> actuals = new HashMap<>();
     final Set<String> renewed = new HashSet<>();
     Duration promise = Duration.ofSeconds(60);
+    long siteCores = 10_000;
     boolean full;
 
     @Nullable
@@ -53,6 +54,19 @@ final class FakeLeases implements Leases {
     }
 
     @Override
+    public CompletableFuture<Capacities> capacities() {
+        return CompletableFuture.completedFuture(
+                new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000)));
+    }
+
+    double heldCores() {
+        return asked.stream()
+                .filter(query -> states.get(query.id()) == Lease.State.HELD)
+                .mapToDouble(Query::cores)
+                .sum();
+    }
+
+    @Override
     public CompletableFuture<Held> reserve(Query query) {
         asked.add(query);
         String id = query.id();
@@ -61,7 +75,8 @@ final class FakeLeases implements Leases {
         } else {
             List<String> here = query.computeSites().subList(0, 1);
             List<Placement.Part> parts = List.of(new Placement.Part(0, 1, here.get(0), here, here));
-            Placement placement = new Placement(parts, new Placement.Reserved(Map.of(), Map.of()), 0);
+            Placement placement = new Placement(
+                    parts, new Placement.Reserved(Map.of(here.get(0), (long) (query.cores() * 1000)), Map.of()), 0);
             decisions.put(id, new Decision.Admission(id, placement, 0, 1));
             states.put(id, Lease.State.HELD);
         }

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,47 @@ class RouterTest {
         assertThat(bench.leases.asked.get(0).inputs()).containsExactly(Input.of(List.of("fra", "iad"), 0, 0.1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ShowStats", "ShowColumns", "DropTable", "Explain", "ShowCreate"})
+    void aStatementAboutATableKeepsToItsAllowedSites(String type) {
+        assertThat(bench.route(request(type, "", "hive.us.people")).routingGroup())
+                .endsWith("iad");
+        assertThat(bench.leases.asked.get(0).computeSites()).containsExactly("iad");
+        assertRefused(bench.route(request(type, "", "hive.us.people", "hive.sales.pay")), "allowed_sites");
+    }
+
+    @Test
+    void aStatementAboutASchemaKeepsToItsAllowedSites() {
+        ObjectNode show = request("ShowTables", "SHOW TABLES FROM us");
+        show.withObject("/trinoQueryProperties").putArray("catalogSchemas").add("hive.us");
+        assertThat(bench.route(show).routingGroup()).endsWith("iad");
+    }
+
+    @Test
+    void allStatementsOfATransactionMayRunOnlyAtOneCluster() {
+        Map<String, String> inside = Map.of("X-Trino-Transaction-Id", "4a1f");
+        bench.route(request("StartTransaction", "START TRANSACTION"));
+        bench.post(request("Insert", "", "hive.web.clicks"), inside).join();
+        bench.post(request("Commit", "COMMIT"), inside).join();
+        assertThat(bench.leases.asked)
+                .hasSize(3)
+                .allMatch(query -> query.computeSites().equals(List.of("fra")));
+
+        bench.fra.answer = CompletableFuture.failedFuture(new IOException("refused"));
+        bench.pass(1);
+        assertRefused(bench.post(request("Commit", "COMMIT"), inside).join(), "Transactions run at fra");
+        assertThat(bench.post(request("Query", "SELECT 1"), Map.of("X-Trino-Transaction-Id", "NONE"))
+                        .join()
+                        .routingGroup())
+                .endsWith("iad");
+    }
+
+    @Test
+    void resultsAreNotSpooled() {
+        assertThat(bench.route(request("Query", "SELECT 1")).externalHeaders())
+                .containsEntry("X-Trino-Query-Data-Encoding", "none");
+    }
+
     @Test
     void whatIsNotUnderstoodIsRefusedWithoutAsking() {
         ObjectNode unparsed = request("", "SELEC");
@@ -75,7 +117,10 @@ class RouterTest {
         assertRefused(bench.route(request("Query", "", "hive.hr.pay")), "hive.hr.pay");
         assertRefused(bench.route(request("Update", "UPDATE nope SET a = 1")), "hive.sales.nope");
         assertRefused(bench.route(Bench.MAPPER.createObjectNode()), "analyzeRequest");
-        assertRefused(bench.router.route(request("Query", "SELECT 1"), true).join(), Router.TRACE_TOKEN);
+        assertRefused(
+                bench.post(request("Query", "SELECT 1"), Map.of(Router.TRACE_TOKEN, "mine"))
+                        .join(),
+                Router.TRACE_TOKEN);
         assertThat(bench.leases.asked).isEmpty();
     }
 

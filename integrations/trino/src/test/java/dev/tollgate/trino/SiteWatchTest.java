@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
@@ -66,6 +68,49 @@ class SiteWatchTest {
         bench.fra.run("late", id);
         bench.pass(1);
         assertThat(bench.fra.killed).containsExactly("late");
+    }
+
+    @Test
+    void aFloodThatNeverStartsHoldsATenthBesideOneStatementAndSoonOnlyATenth() {
+        bench.leases.siteCores = 100;
+        List<CompletableFuture<Router.Route>> flood = new ArrayList<>();
+        for (int second = 0; second < 20; second++) {
+            for (int i = 0; i < 50; i++) {
+                String table = i % 5 == 0 ? "hive.web.clicks" : "hive.sales.orders";
+                flood.add(bench.post(Bench.request("Query", "", table), Map.of()));
+            }
+            bench.pass(1);
+            assertThat(bench.leases.heldCores()).isBetween(1.0, 64 + 10.0);
+        }
+        bench.pass(16);
+        assertThat(flood).allMatch(CompletableFuture::isDone);
+        assertThat(bench.leases.heldCores()).isLessThanOrEqualTo(10);
+        assertThat(route().errors()).isEmpty();
+    }
+
+    @Test
+    void largeStatementsThatStartAllGetThroughTheGate() {
+        bench.leases.siteCores = 400;
+        List<CompletableFuture<Router.Route>> posts = Stream.generate(
+                        () -> bench.post(Bench.request("Query", "", "hive.web.clicks"), Map.of()))
+                .limit(5)
+                .toList();
+        for (CompletableFuture<Router.Route> post : posts) {
+            assertThat(post).isDone();
+            String id = post.join().externalHeaders().get(Router.TRACE_TOKEN);
+            bench.fra.run(id, id);
+            bench.pass(1);
+        }
+        bench.pass(40);
+        assertThat(bench.leases.heldCores()).isEqualTo(5 * 64);
+    }
+
+    @Test
+    void aQueryInAStateThatTheFilterLacksKeepsItsLease() {
+        String id = running("q1");
+        bench.fra.inUnknownState.add("q1");
+        bench.pass(40);
+        assertThat(bench.leases.renewed).containsExactly(id);
     }
 
     @Test

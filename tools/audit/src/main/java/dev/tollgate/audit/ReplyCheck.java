@@ -52,7 +52,9 @@ final class ReplyCheck {
 
     /** A cancellation that came before any query answers every query. */
     private void checkQuery(Fact.Seen seen, Fact.Decided decided) {
-        boolean same = decided.query() == Fact.ABSENT || decided.query() == seen.query() || decided.queryWithoutHolder() == seen.query();
+        boolean same = decided.query() == Fact.ABSENT
+                || decided.query() == seen.query()
+                || decided.queryWithoutHolder() == seen.query();
         if (seen.op() == Op.SUBMIT && same != (seen.status() == 200)) {
             fault(Promise.DURABILITY, seen, same ? "was refused its own decision" : "got another query's decision");
         }

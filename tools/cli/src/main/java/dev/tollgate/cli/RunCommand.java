@@ -76,7 +76,8 @@ final class RunCommand extends ClientCommand {
     private static CompletableFuture<QueryRecord> withdraw(
             TollgateClient client, String id, CompletableFuture<Reservation> decided) {
         return client.get(id)
-                .thenCompose(found -> found.record() == null ? client.cancel(id) : decided.thenCompose(Reservation::cancel));
+                .thenCompose(
+                        found -> found.record() == null ? client.cancel(id) : decided.thenCompose(Reservation::cancel));
     }
 
     private void announce(QueryRecord record, Query query) throws IOException {
@@ -126,7 +127,8 @@ final class RunCommand extends ClientCommand {
     }
 
     /** Returns whether the command ended by itself. It is asked to stop early enough to be gone when the lease is. */
-    private boolean supervise(Process process, Watchdog watchdog, Reservation reservation, Query query) throws InterruptedException {
+    private boolean supervise(Process process, Watchdog watchdog, Reservation reservation, Query query)
+            throws InterruptedException {
         ProcessFamily family = new ProcessFamily(process.toHandle());
         Duration grace = Duration.ofMillis(Math.min(LONGEST_GRACE_MS, (long) (query.leaseS() * 1000 / 5)));
         for (int turn = 0; !process.waitFor(WATCH_MS, TimeUnit.MILLISECONDS); turn++) {

@@ -1,17 +1,16 @@
 package dev.tollgate.cli;
 
-import java.util.List;
-import dev.tollgate.model.Input;
-import dev.tollgate.model.Query;
-import dev.tollgate.client.Reservation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.cluster.Poll;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -72,8 +72,7 @@ class ClientCommandsIT {
     @Test
     void ofTwoRunsWithOneIdOnlyTheFirstRunsAndTheSecondLeavesItAlone() throws Exception {
         Path query = query("twice@a", 1);
-        Launch first =
-                tollgate("run", query, "--", "sh", "-c", "echo started; until [ -e go ]; do sleep 0.1; done");
+        Launch first = tollgate("run", query, "--", "sh", "-c", "echo started; until [ -e go ]; do sleep 0.1; done");
         try {
             first.awaitOutput("started");
             assertThat(tollgate("run", query, "--", "echo", "ran twice").expect(75))

@@ -71,7 +71,9 @@ final class TrinoRig implements AutoCloseable {
             server.awaitOutput("SERVER STARTED");
         }
         String secureFra = "https://localhost:" + ports.get("8443");
-        Files.writeString(folder.resolve("catalog.yaml"), example("catalog.yaml"));
+        Files.writeString(
+                folder.resolve("catalog.yaml"),
+                example("catalog.yaml") + "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n");
         Files.writeString(
                 folder.resolve("router.yaml"),
                 example("router.yaml")

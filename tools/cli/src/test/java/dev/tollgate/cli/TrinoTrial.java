@@ -118,6 +118,37 @@ class TrinoTrial {
     }
 
     @Test
+    void aStatementAboutATableGoesToItsAllowedSite() throws Exception {
+        for (String sql :
+                List.of("SHOW STATS FOR tpch.sf1.nation", "DESCRIBE tpch.sf1.nation", "SHOW TABLES FROM tpch.sf1")) {
+            assertThat(trino.find(trino.untilEnd(trino.submit(sql))).site())
+                    .as(sql)
+                    .isEqualTo("iad");
+        }
+    }
+
+    @Test
+    void aTransactionStaysAtOneCluster() throws Exception {
+        // The second statement would be cheapest at iad.
+        assertThat(rig.analyst("START TRANSACTION; SELECT count(*) FROM tpch.sf300.nation; COMMIT")
+                        .expect(0))
+                .contains("\"25\"");
+    }
+
+    @Test
+    void postsThatNeverStartLeaveRoomForOthers() throws Exception {
+        for (int i = 0; i < 3; i++) {
+            trino.submit(LARGE);
+            assertThat(tollgate.capacity().resources())
+                    .filteredOn(each -> each.reserved() == 6000)
+                    .hasSizeLessThan(2);
+        }
+        JsonNode page = trino.untilRows(trino.submit(LARGE));
+        assertThat(trino.find(page).state()).isEqualTo("RUNNING");
+        trino.cancel(page);
+    }
+
+    @Test
     void otherRequestsPassWithNoAdmission() throws Exception {
         assertThat(trino.send("GET", rig.gateway().resolve("/v1/info"), "").body())
                 .contains("\"476\"");
