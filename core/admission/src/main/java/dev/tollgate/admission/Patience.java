@@ -4,7 +4,6 @@ import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.RoundTrips;
-import java.util.stream.IntStream;
 
 /** How long silence is put up with. Only progress rests on these, never a promise. */
 final class Patience {
@@ -43,13 +42,7 @@ final class Patience {
 
     /** Twice the longest round trip leaves room for a detour. */
     void takeUp(Estate estate) {
-        RoundTrips trips = new RoundTrips(estate.topology());
-        double longestMs = IntStream.range(0, estate.siteCount())
-                .boxed()
-                .flatMapToDouble(from -> IntStream.range(0, from).mapToDouble(to -> trips.millis(from, to)))
-                .filter(Double::isFinite)
-                .max()
-                .orElse(0);
+        double longestMs = new RoundTrips(estate.topology()).longestMillis();
         limit = (long) (Math.max(500, 2 * longestMs + 100) * Timeline.MILLISECOND);
     }
 

@@ -7,6 +7,7 @@ import dev.tollgate.model.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,14 @@ final class ProofOfLife {
     /** Short of the promised 2 s by what may pass between the last check and the log. */
     static final long MAX_AGE = 1900 * Timeline.MILLISECOND;
 
-    /** Each probed site or link delays the next round by this much, which caps echoes at 10,000 a second. */
+    /** Each site or link that is probed for a query delays the next round by this much: 10,000 echoes a second. */
     private static final long PACE = 100;
+
+    /** Past this, a longer pause would only gather still more to probe, and queries would time out. */
+    private static final long LONGEST_PAUSE = 50 * Timeline.MILLISECOND;
+
+    /** What one sweep probes of each {@link Patrol}. On a large estate it takes several sweeps to get round. */
+    private static final int PATROLLED_PER_SWEEP = 200;
 
     /** When echoes queue, rounds are this far apart at most. More probes would only make the queues longer. */
     private static final long SLOWEST_PACE = 25 * Timeline.MILLISECOND;
@@ -28,6 +35,13 @@ final class ProofOfLife {
     private static final long REFRESH = Timeline.SECOND;
     /** The owner's view of a site's health limits its loans, so it is kept fresher. */
     private static final long OWN_SITE_REFRESH = 250 * Timeline.MILLISECOND;
+
+    /** What is probed though no query waits for it. Each has its own allowance, so that none crowds out another. */
+    private enum Patrol {
+        SITES,
+        LINKS,
+        SILENT
+    }
 
     private static final class Watch {
         final ResourceState stock;
@@ -52,6 +66,11 @@ final class ProofOfLife {
     private final Booking.Listener listener;
     private final List<Watch> watches = new ArrayList<>();
     private final List<Watch> wanted = new ArrayList<>();
+    /** By patrol: the resource at which its next sweep starts. */
+    private final Map<Patrol, Integer> patrolAt = new EnumMap<>(Patrol.class);
+    /** How many of the wanted are only patrolled. */
+    private int patrolled;
+
     private long nextRoundAt = Timeline.LONG_AGO;
     /** By how much recent echoes were slower than the fastest from the same place. */
     private long queueing;
@@ -110,9 +129,12 @@ final class ProofOfLife {
             if (watch.silentSince < time.now() - patience.limit()) {
                 giveUpOn(watch);
             }
-            if (inService(watch.stock.resource) && time.now() - watch.sentNonce >= probePeriod(watch)) {
+            if (!watch.waiting.isEmpty() && isDue(watch)) {
                 want(watch);
             }
+        }
+        for (Patrol patrol : Patrol.values()) {
+            patrol(patrol);
         }
     }
 
@@ -140,9 +162,37 @@ final class ProofOfLife {
             sent(watch(estate.compute(site)), nonce);
             outbox.sendToSite(estate.site(site).name(), new Message.Probe(node, epoch, nonce, neighbours));
         });
-        long pause = Math.max(PACE * wanted.size(), Math.min(SLOWEST_PACE, queueing));
+        long pause =
+                Math.max(Math.min(LONGEST_PAUSE, PACE * (wanted.size() - patrolled)), Math.min(SLOWEST_PACE, queueing));
         nextRoundAt = time.now() + Math.max(Timeline.MILLISECOND, pause);
         wanted.clear();
+        patrolled = 0;
+    }
+
+    private void patrol(Patrol patrol) {
+        int at = patrolAt.getOrDefault(patrol, 0);
+        for (int seen = 0, taken = 0; seen < watches.size() && taken < PATROLLED_PER_SWEEP; seen++) {
+            Watch watch = watches.get(at);
+            at = at + 1 < watches.size() ? at + 1 : 0;
+            if (patrolOf(watch) == patrol && !watch.wanted && isDue(watch)) {
+                want(watch);
+                patrolled++;
+                taken++;
+            }
+        }
+        patrolAt.put(patrol, at);
+    }
+
+    /** A silent site stays among the sites, where its many silent links cannot delay the news of its return. */
+    private static Patrol patrolOf(Watch watch) {
+        if (watch.stock.resource.kind() == Resource.Kind.COMPUTE) {
+            return Patrol.SITES;
+        }
+        return watch.silentSince == Timeline.NEVER ? Patrol.LINKS : Patrol.SILENT;
+    }
+
+    private boolean isDue(Watch watch) {
+        return time.now() - watch.sentNonce >= probePeriod(watch) && inService(watch.stock.resource);
     }
 
     private void timeEcho(Watch watch, long roundTrip) {

@@ -42,6 +42,7 @@ class ThrottleTest {
         }
 
         assertThat(decided).isEqualTo(20_000);
+        assertThat(open).hasSizeLessThanOrEqualTo(2000);
         assertThat(longestLateWaitMs).isLessThan(500);
     }
 

@@ -1,0 +1,117 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.MemoryHistory;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Topology;
+import dev.tollgate.placement.Policy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A leader in virtual time, with a log that commits at once, sites that answer in 10 ms, and punctual clients. */
+final class OneCell implements Outbox, Agent.Network {
+    private static final long HALF_TRIP = 5 * Timeline.MILLISECOND;
+
+    /** What became of a submit, and when. */
+    record Result(Answer answer, double atS) {
+        Decision decision() {
+            return ((Answer.Recorded) answer).record().decision();
+        }
+
+        /** "admit", the reason for a rejection, or the kind of any other answer. */
+        String outcome() {
+            if (!(answer instanceof Answer.Recorded)) {
+                return answer.getClass().getSimpleName();
+            }
+            return decision() instanceof Decision.Rejection rejection ? rejection.reason() : "admit";
+        }
+    }
+
+    final Leader leader;
+    final Map<String, Result> results = new HashMap<>();
+    final Set<String> deadSites = new HashSet<>();
+    final List<RuntimeException> faults = new ArrayList<>();
+    long echoes;
+
+    private final Timeline time = new Timeline(0);
+    private final Ledger ledger;
+
+    OneCell(Topology topology, Policy policy) {
+        MemoryHistory history = new MemoryHistory();
+        ledger = new Ledger(Snapshot.founding(ClusterConfig.found(topology), 0), history);
+        leader = new Leader(ledger.apply(Batch.opening(1, 0)), "leader", history, policy, this, 0);
+    }
+
+    /** If it is admitted, it completes after {@code runsS}. */
+    void submit(double atS, Query query, double runsS) {
+        at(
+                atS,
+                () -> leader.request(
+                        new Request.Submit(query.withLeaseS(Query.MAX_LEASE_S), Integer.MAX_VALUE),
+                        answer -> answered(query.id(), answer, runsS),
+                        time.now()));
+    }
+
+    void at(double atS, Runnable action) {
+        time.at((long) (atS * Timeline.SECOND), action);
+    }
+
+    long now() {
+        return time.now();
+    }
+
+    void runUntil(double endS) {
+        while (time.nowS() < endS) {
+            time.runDue();
+            long due = leader.advance(time.now(), time.now() / 1000);
+            time.moveTo(Math.max(time.now() + 1, Math.min(due, time.nextDue())));
+        }
+    }
+
+    private void answered(String id, Answer answer, double runsS) {
+        results.put(id, new Result(answer, time.nowS()));
+        if (answer instanceof Answer.Recorded recorded && recorded.record().mayRun()) {
+            at(time.nowS() + runsS, () -> leader.request(new Request.Complete(id, null), unheard -> {}, time.now()));
+        }
+    }
+
+    @Override
+    public void propose(Batch batch) {
+        time.at(time.now(), () -> leader.applied(ledger.apply(batch), time.now()));
+    }
+
+    @Override
+    public void sendToCell(int cell, Message.Gossip news) {
+        throw new AssertionError("there is no other cell");
+    }
+
+    @Override
+    public void sendToSite(String site, Message.Probe probe) {
+        deliver(site, probe);
+    }
+
+    @Override
+    public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
+        deliver(neighbour, crossing);
+    }
+
+    @Override
+    public void sendToNode(String node, Message.Echo echo) {
+        echoes++;
+        time.at(time.now() + HALF_TRIP, () -> leader.receive(echo, time.now()));
+    }
+
+    private void deliver(String site, Message message) {
+        if (!deadSites.contains(site)) {
+            time.at(time.now() + HALF_TRIP, () -> new Agent(site, this).receive(message, Agent.FULLY_HEALTHY));
+        }
+    }
+}
