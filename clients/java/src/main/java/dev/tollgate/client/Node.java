@@ -127,10 +127,10 @@ final class Node {
 
     /**
      * An overloaded cell is slow for every node, and calls that moved would reach it twice. So it is then enough that
-     * the node serves its web page, which needs no cell.
+     * the node is alive. A node of an earlier release shows that with a 404.
      */
     private String checkPath(long nowUs) {
-        return up && nowUs < overloadedUntilUs ? "/" : "/health";
+        return up && nowUs < overloadedUntilUs ? "/live" : "/health";
     }
 
     private static long bounded(long timeoutUs) {

@@ -85,8 +85,8 @@ final class FakeNode implements AutoCloseable {
             VERTX.setTimer(50, timer -> serve(request, body));
             return;
         }
-        if (path[1].isEmpty()) {
-            request.response().end("the page");
+        if (path[1].equals("live")) {
+            request.response().end("alive");
         } else if (path[1].equals("health")) {
             if (cellCommits) {
                 request.response().end("ok");

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -148,8 +149,18 @@ class RoutingTest {
                 Json.parseReply("{\"@type\": \"News\"}".getBytes(StandardCharsets.UTF_8), Message.Gossip.class);
         for (int sent = 0; sent < 3; sent++) {
             sender.network.sendToCell(0, news);
-            await(() -> second.messages.take() instanceof Message.Gossip);
+            assertThat(nextBesidesStandbyEchoes(Duration.ofSeconds(20))).isInstanceOf(Message.Gossip.class);
         }
+    }
+
+    /** Every replica probes each site now and then, in no leader's epoch. Only the echoes of that are passed over. */
+    private Message nextBesidesStandbyEchoes(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        Message next;
+        do {
+            next = second.messages.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } while (next instanceof Message.Echo echo && echo.epoch() < 0);
+        return next;
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A replica that a test steers. While it leads, it admits at once whatever it is not told to hold. */
@@ -35,6 +36,9 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     final AtomicLong requests = new AtomicLong();
     volatile Predicate<Request> holds = request -> false;
+    /** Null leaves a request to the usual script. */
+    volatile Function<Request, Answer> answers = request -> null;
+
     volatile String leader;
     volatile Switchboard network;
     private volatile String name;
@@ -62,6 +66,8 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
             reply.accept(new Answer.Unavailable("It does not lead."));
         } else if (holds.test(request)) {
             held.add(new Held(request, reply));
+        } else if (answers.apply(request) != null) {
+            reply.accept(answers.apply(request));
         } else {
             reply.accept(admission(
                     request instanceof Request.Submit submit ? submit.query().id() : name));

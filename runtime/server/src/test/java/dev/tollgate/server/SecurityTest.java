@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Request;
+import dev.tollgate.pricing.Policies;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -83,6 +85,61 @@ class SecurityTest {
         assertThat(((Request.Submit) held.request()).query().tenant()).isEqualTo("a");
         held.reply().accept(ScriptedReplica.admission("a:q@fra"));
         assertThat(reply.get().status()).isEqualTo(200);
+    }
+
+    @Test
+    void whatARequestMeansDoesNotDependOnWhoHasAToken() throws Exception {
+        String reader = Tokens.add(tokens, "reader", Set.of(Grant.EVENTS), null);
+        Calls nobody = startSecured(DurableReplica.deciding(Policies.named(Policies.DEFAULT)));
+        Calls gateway = nobody.with("Authorization", "Bearer " + everyTenant);
+        await(() -> nobody.get("/health").status() == 200);
+        String ofAnother = query("").replace("60,", "60, \"tenant\": \"d\",");
+        Callable<List<Integer>> sendBoth = () -> List.of(
+                gateway.put("/v1/queries/c:1@fra", query("")).status(),
+                gateway.put("/v1/queries/c:2@fra", ofAnother).status());
+        assertThat(sendBoth.call()).containsOnly(200);
+
+        Calls own = nobody.with("Authorization", "Bearer " + Tokens.add(tokens, "c", Set.of(Grant.QUERIES), "c"));
+        await(() -> own.get("/v1/queries/c:1@fra").status() == 200);
+        assertThat(sendBoth.call()).containsOnly(200);
+        assertThat(own.put("/v1/queries/c:1@fra", query("")).status()).isEqualTo(200);
+
+        Tokens.revoke(tokens, "c");
+        await(() -> own.get("/v1/queries/c:1@fra").status() == 401);
+        assertThat(sendBoth.call()).containsOnly(200);
+        assertThat(gateway.put("/v1/queries/c:1@fra", ofAnother).status()).isEqualTo(409);
+        assertThat(nobody.with("Authorization", "Bearer " + reader)
+                        .get("/v1/events?cell=eu")
+                        .json()
+                        .findValuesAsText("tenant"))
+                .containsExactly("c", "d");
+    }
+
+    /** A cluster on loopback stores such a query as every earlier release did for a tenant that had no token. */
+    @Test
+    void aRecordThatWasStoredWithNoTenantStillAnswersItsRetry() throws Exception {
+        Node.ReplicaStarter real = DurableReplica.deciding(Policies.named(Policies.DEFAULT));
+        nodes.start(real, "eu", "fra");
+        Calls plain = new Calls(nodes.url("fra"));
+        await(() -> plain.get("/health").status() == 200);
+        String first = plain.put("/v1/queries/c:1@fra", query("")).at("/decision");
+        assertThat(plain.get("/v1/events?cell=eu").json().findValuesAsText("tenant"))
+                .containsExactly("default");
+        nodes.stop("fra");
+        nodes.stop("eu");
+
+        String token = Tokens.add(tokens, "c", Set.of(Grant.QUERIES), "c");
+        Calls nobody = startSecured(real);
+        await(() -> nobody.get("/health").status() == 200);
+        for (String secret : List.of(everyTenant, token)) {
+            Calls caller = nobody.with("Authorization", "Bearer " + secret);
+            Calls.Reply retry = caller.put("/v1/queries/c:1@fra", query(""));
+            assertThat(retry.status()).isEqualTo(200);
+            assertThat(retry.at("/decision")).isEqualTo(first);
+            assertThat(caller.put("/v1/queries/c:1@fra", query("").replace("60", "61"))
+                            .status())
+                    .isEqualTo(409);
+        }
     }
 
     @Test
@@ -202,9 +259,13 @@ class SecurityTest {
     }
 
     private Calls startSecured() throws Exception {
+        return startSecured(leader);
+    }
+
+    private Calls startSecured(Node.ReplicaStarter replicas) throws Exception {
         certify("eu", authority, "127.0.0.1", authority);
         certify("fra", authority, "127.0.0.1", authority);
-        nodes.start(leader, "eu", "fra");
+        nodes.start(replicas, "eu", "fra");
         return new Calls(trusting(authority), nodes.url("fra"), List.of());
     }
 

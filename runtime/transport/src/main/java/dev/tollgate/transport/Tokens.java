@@ -20,12 +20,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens file. It holds only hashes, so reading it lets nobody in. */
 public record Tokens(List<Token> tokens) {
     /** In place of a tenant: the token acts for all of them. */
     public static final String EVERY_TENANT = "*";
+
+    private static final Pattern TENANT_NAME = Pattern.compile("[A-Za-z0-9._-]{1,63}");
 
     /** What a token may do, besides reading the capacity, the topology and the metrics. */
     public enum Grant {
@@ -57,7 +60,7 @@ public record Tokens(List<Token> tokens) {
                 throw new InvalidInputException(
                         "tenant", "goes with the grant 'queries'. Give both or neither; '*' stands for every tenant.");
             }
-            if (tenant != null && !tenant.matches("\\*|[A-Za-z0-9._-]{1,63}")) {
+            if (tenant != null && !tenant.equals(EVERY_TENANT) && !isTenantName(tenant)) {
                 throw new InvalidInputException("tenant", "cannot begin an ID. Use 1 to 63 of A-Z a-z 0-9 . _ -");
             }
             if (tenant != null && !tenant.equals(EVERY_TENANT) && grants.size() > 1) {
@@ -76,6 +79,11 @@ public record Tokens(List<Token> tokens) {
                         "tokens[" + i + "]", "repeats the name or the hash of another. Give each token its own.");
             }
         }
+    }
+
+    /** Whether a tenant of this name could have a token, and so own the IDs that begin with it. */
+    public static boolean isTenantName(String name) {
+        return TENANT_NAME.matcher(name).matches();
     }
 
     /** A parser's complaint may quote the file, where someone may have pasted a token, so that is blanked. */

@@ -9,6 +9,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -19,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class MeshTest {
@@ -81,6 +84,27 @@ class MeshTest {
         listenAndEcho(loops, address);
         await(() -> mesh.to(address).send(note(3)));
         assertThat(echoes.take()).isEqualTo(note(3));
+    }
+
+    @Test
+    void aHostThatGetsANewAddressInTheHostsFileIsFoundAgain(@TempDir Path folder) throws Exception {
+        int port = Address.parse(freeAddress()).port();
+        Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.2 moving.test\n");
+        System.setProperty("jdk.net.hosts.file", hosts.toString());
+        try (EventLoops own = new EventLoops()) {
+            Mesh<Note> byName = new Mesh<>(own, null, Note.class, (note, from) -> echoes.add(note));
+            for (String address : List.of("127.0.0.2", "127.0.0.3")) {
+                Files.writeString(hosts, address + " moving.test\n");
+                try (EventLoops peer = new EventLoops()) {
+                    Note hello = new Note(0, address);
+                    new Mesh<>(peer, null, Note.class, (note, from) -> from.send(hello))
+                            .listen(new Address(address, port));
+                    await(() -> byName.to("moving.test:" + port).send(note(1)) && echoes.contains(hello));
+                }
+            }
+        } finally {
+            System.clearProperty("jdk.net.hosts.file");
+        }
     }
 
     @Test

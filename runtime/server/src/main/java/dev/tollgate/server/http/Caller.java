@@ -2,19 +2,19 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.model.Query;
 import dev.tollgate.transport.Tokens;
-import java.util.Set;
 
 /**
- * Whom a request acts for. A tenant owns the IDs that begin with its name and a colon, and its tokens reach no others.
- * So it cannot read, end, cancel ahead or take first an ID of another, nor even learn that one exists.
+ * Whom a request acts for. Where tokens are required, a tenant owns the IDs that begin with its name and a colon, and
+ * its tokens reach no others. So it cannot read, end, cancel ahead or take first an ID of another, nor even learn that
+ * one exists.
  *
- * @param tenantsWithTokens those whose IDs are reserved for them
+ * @param idsHaveOwners whether the cluster requires tokens. Which tokens exist never changes what a request means.
  */
-record Caller(String tenant, Set<String> tenantsWithTokens) {
-    static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, Set.of());
+record Caller(String tenant, boolean idsHaveOwners) {
+    static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, false);
 
     void checkOwns(String id) {
-        if (!tenant.equals(Tokens.EVERY_TENANT) && !ownerOf(id).equals(tenant)) {
+        if (!actsForAll() && !ownerOf(id).equals(tenant)) {
             throw new Refusal(403, "id", "is not an ID of the tenant " + tenant + ". Begin it with '" + tenant + ":'.");
         }
     }
@@ -22,19 +22,29 @@ record Caller(String tenant, Set<String> tenantsWithTokens) {
     /** The query as it is to be decided: one that names no tenant takes the owner of its ID. */
     Query claim(Query query) {
         checkOwns(query.id());
-        String owner = tenantsWithTokens.isEmpty() ? "" : ownerOf(query.id());
-        if (!tenantsWithTokens.contains(owner) || query.tenant().equals(owner)) {
+        if (!query.tenant().equals(Query.DEFAULT_TENANT)) {
+            if (!actsForAll() && !query.tenant().equals(tenant)) {
+                throw new Refusal(
+                        403, "tenant", "is not " + tenant + ", whose token this is. Correct it, or leave it out.");
+            }
             return query;
         }
-        if (!query.tenant().equals(Query.DEFAULT_TENANT)) {
-            throw new Refusal(403, "tenant", "is not " + owner + ", who owns this ID. Correct it, or leave it out.");
-        }
-        return query.withTenant(owner);
+        String owner = idsHaveOwners ? ownerOf(query.id()) : "";
+        return Tokens.isTenantName(owner) ? query.withTenant(owner) : query;
+    }
+
+    /** Whether the claimed query could have been sent with no tenant. An earlier release may have stored it so. */
+    boolean tenantIsImplied(Query claimed) {
+        return idsHaveOwners && claimed.tenant().equals(ownerOf(claimed.id()));
     }
 
     /** An ID for a query that needs none. */
     String ownId(String key) {
-        return tenant.equals(Tokens.EVERY_TENANT) ? key : tenant + ":" + key;
+        return actsForAll() ? key : tenant + ":" + key;
+    }
+
+    boolean actsForAll() {
+        return tenant.equals(Tokens.EVERY_TENANT);
     }
 
     private static String ownerOf(String id) {

@@ -1,14 +1,55 @@
 package dev.tollgate.server.http;
 
+import dev.tollgate.model.InvalidInputException;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One method on one path.
  *
  * @param path with at most one {@code {variable}}, which stands for one segment
+ * @param parameters those that it reads from the URL
  */
-record Endpoint(String method, String path, Gate.Access access, int maxBodyBytes, Consumer<Exchange> handler) {
+record Endpoint(
+        String method,
+        String path,
+        Gate.Access access,
+        int maxBodyBytes,
+        Consumer<Exchange> handler,
+        List<String> parameters) {
+    Endpoint(String method, String path, Gate.Access access, int maxBodyBytes, Consumer<Exchange> handler) {
+        this(method, path, access, maxBodyBytes, handler, List.of("timeout_s"));
+    }
+
+    Endpoint taking(String... more) {
+        return new Endpoint(
+                method,
+                path,
+                access,
+                maxBodyBytes,
+                handler,
+                Stream.concat(Stream.of(more), parameters.stream()).toList());
+    }
+
+    /** A misspelt parameter of the API must not pass for its default. Browsers and scrapers add their own elsewhere. */
+    void check(Map<String, List<String>> given) {
+        if (!path.startsWith("/v1/")) {
+            return;
+        }
+        given.forEach((name, values) -> {
+            if (!parameters.contains(name)) {
+                throw new InvalidInputException(
+                        name, "is not a parameter of this path. It takes " + String.join(", ", parameters) + ".");
+            }
+            if (values.size() > 1) {
+                throw new InvalidInputException(name, "is repeated. Give it once.");
+            }
+        });
+    }
+
     /** The value of the variable, which is empty if the path has none, or null if the path is another. */
     @Nullable
     String match(String requested) {

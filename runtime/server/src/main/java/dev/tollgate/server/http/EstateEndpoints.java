@@ -27,9 +27,10 @@ final class EstateEndpoints {
     List<Endpoint> endpoints() {
         return List.of(
                 new Endpoint("GET", "/v1/capacity", Gate.Access.ANY_TOKEN, 0, this::capacity),
-                new Endpoint("GET", "/v1/events", Gate.Access.EVENTS, 0, this::events),
+                new Endpoint("GET", "/v1/events", Gate.Access.EVENTS, 0, this::events).taking("cell", "after", "limit"),
                 new Endpoint("GET", "/v1/topology", Gate.Access.ANY_TOKEN, 0, this::topology),
-                new Endpoint("PUT", "/v1/topology", Gate.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend),
+                new Endpoint("PUT", "/v1/topology", Gate.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
+                        .taking("base_version"),
                 new Endpoint("POST", "/v1/cells/{name}/fence", Gate.Access.ADMIN, Limits.QUERY_BYTES, this::fence));
     }
 
@@ -104,6 +105,7 @@ final class EstateEndpoints {
     }
 
     private void fence(Exchange exchange) {
+        exchange.checkNoBody();
         String name =
                 cluster.estate().cells().get(cellIndex(exchange.variable())).name();
         exchange.respondWith(cluster.askFirstCell(new Request.Fence(name), name, exchange.deadline()), Response::of);

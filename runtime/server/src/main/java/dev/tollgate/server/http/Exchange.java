@@ -2,10 +2,12 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.Deadline;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Exchange(
         Caller caller, String variable, Map<String, List<String>> parameters, byte[] body, RequestContext visit) {
+    private static final Pattern NO_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
 
     /** Once, from any thread. */
     void respond(Response response) {
@@ -25,6 +28,14 @@ record Exchange(
         var unused = result.thenApply(form)
                 .exceptionally(fault -> Front.failure(fault.getCause() == null ? fault : fault.getCause()))
                 .thenAccept(this::respond);
+    }
+
+    /** An empty object passes, since many HTTP libraries send one, and it asks for nothing. */
+    void checkNoBody() {
+        if (body.length > 0
+                && !NO_BODY.matcher(new String(body, StandardCharsets.UTF_8)).matches()) {
+            throw new InvalidInputException("", "This path takes no body, and would ignore this one. Send none.");
+        }
     }
 
     @Nullable

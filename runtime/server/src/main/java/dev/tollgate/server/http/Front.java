@@ -7,7 +7,6 @@ import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
@@ -106,7 +105,7 @@ public final class Front {
     }
 
     private void route(HttpServerRequest request, RequestContext visit) {
-        QueryStringDecoder target = decode(request);
+        RequestTarget target = RequestTarget.of(request);
         String method = request.method().name().equals("HEAD")
                 ? "GET"
                 : request.method().name();
@@ -115,7 +114,8 @@ public final class Front {
             String variable = endpoint.match(target.path());
             if (variable != null && endpoint.method().equals(method)) {
                 visit.label(endpoint.path());
-                Caller caller = gate.admit(request, endpoint.access());
+                Caller caller = gate.admit(request, target, endpoint.access());
+                endpoint.check(target.parameters());
                 visit.readBody(
                         endpoint.maxBodyBytes(),
                         smallBodyRoom,
@@ -132,16 +132,5 @@ public final class Front {
         }
         request.response().putHeader("Allow", String.join(", ", allowed));
         throw new Refusal(405, "", "This path does not take that method. Use " + String.join(" or ", allowed) + ".");
-    }
-
-    private static QueryStringDecoder decode(HttpServerRequest request) {
-        try {
-            QueryStringDecoder target = new QueryStringDecoder(request.uri());
-            target.path();
-            target.parameters();
-            return target;
-        } catch (IllegalArgumentException fault) {
-            throw new InvalidInputException("", "The URL has a stray %. Follow each with two hexadecimal digits.");
-        }
     }
 }

@@ -7,7 +7,6 @@ import io.vertx.core.net.HostAndPort;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +28,10 @@ public final class Gate {
         }
     }
 
-    private record Known(Map<String, Tokens.Token> byHash, Set<String> tenants) {}
-
     private static final String BEARER = "Bearer ";
 
     private final boolean needsTokens;
-    private volatile Known known = new Known(Map.of(), Set.of());
+    private volatile Map<String, Tokens.Token> byHash = Map.of();
 
     /** A gate that needs tokens lets nobody in until it is given some. */
     public Gate(boolean needsTokens) {
@@ -42,17 +39,12 @@ public final class Gate {
     }
 
     public void useTokens(Tokens file) {
-        known = new Known(
-                file.tokens().stream().collect(Collectors.toMap(Tokens.Token::sha256, Function.identity())),
-                file.tokens().stream()
-                        .map(Tokens.Token::tenant)
-                        .filter(Objects::nonNull)
-                        .collect(Collectors.toSet()));
+        byHash = file.tokens().stream().collect(Collectors.toMap(Tokens.Token::sha256, Function.identity()));
     }
 
-    Caller admit(HttpServerRequest request, Access access) {
+    Caller admit(HttpServerRequest request, RequestTarget target, Access access) {
         if (!needsTokens) {
-            checkHost(request.authority());
+            checkHost(target.authority());
         }
         if (access == Access.OPEN) {
             return Caller.ANYONE;
@@ -80,9 +72,8 @@ public final class Gate {
     }
 
     private Caller bearer(@Nullable String header, Tokens.@Nullable Grant grant) {
-        Known now = known;
         Tokens.Token token = header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
-                ? now.byHash.get(Tokens.hash(header.substring(BEARER.length()).strip()))
+                ? byHash.get(Tokens.hash(header.substring(BEARER.length()).strip()))
                 : null;
         if (token == null) {
             throw new Refusal(401, "Authorization", "holds no valid token. Send 'Authorization: Bearer TOKEN'.");
@@ -91,6 +82,6 @@ public final class Gate {
             String name = grant.name().toLowerCase(Locale.ROOT);
             throw new Refusal(403, "Authorization", "lacks the grant '" + name + "'. Use a token that has it.");
         }
-        return new Caller(Objects.requireNonNullElse(token.tenant(), ""), now.tenants);
+        return new Caller(Objects.requireNonNullElse(token.tenant(), ""), true);
     }
 }

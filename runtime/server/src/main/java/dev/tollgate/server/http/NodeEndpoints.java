@@ -42,6 +42,7 @@ final class NodeEndpoints {
     List<Endpoint> endpoints() {
         return List.of(
                 new Endpoint("GET", "/health", Gate.Access.OPEN, 0, this::health),
+                new Endpoint("GET", "/live", Gate.Access.OPEN, 0, this::live),
                 new Endpoint("GET", "/metrics", Gate.Access.ANY_TOKEN, 0, this::metrics),
                 new Endpoint("GET", "/", Gate.Access.OPEN, 0, exchange -> serve(exchange, "index.html")),
                 new Endpoint("GET", "/openapi.json", Gate.Access.OPEN, 0, exchange -> serve(exchange, "openapi.json")),
@@ -61,6 +62,11 @@ final class NodeEndpoints {
                 answer -> answer instanceof Answer.Synced
                         ? Response.ok(new Health("ready", config.name(), config.role(), config.site(), leader))
                         : Response.problem(503, "", "The cell of this site does not answer. Ask again shortly."));
+    }
+
+    /** It asks no cell, so it tells a node that is dead from one whose cell is slow. */
+    private void live(Exchange exchange) {
+        exchange.respond(Response.ok(new Health("alive", config.name(), config.role(), config.site(), null)));
     }
 
     private void metrics(Exchange exchange) {

@@ -19,6 +19,7 @@ import dev.tollgate.server.routing.Cluster;
 import dev.tollgate.server.routing.Deadline;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ final class QueryEndpoints {
 
     private static final Response TOO_MANY =
             Response.of(new Answer.Overloaded("This node has " + Limits.OPEN_OPS + " such operations open."));
+
+    /** Clients take these out of a path. Those that an earlier release decided still answer, but no more are made. */
+    private static final Set<String> DOT_SEGMENTS = Set.of(".", "..");
+
+    private static final Response NOT_FOR_A_URL =
+            Response.problem(400, "id", "is only dots, which a URL's path cannot carry. Add a letter or an @SITE.");
 
     private final Cluster cluster;
     private final Metrics metrics;
@@ -44,10 +51,10 @@ final class QueryEndpoints {
     List<Endpoint> endpoints() {
         return List.of(
                 endpoint("PUT", "/v1/queries/{id}", this::submit),
-                endpoint("GET", "/v1/queries/{id}", exchange -> run(exchange, GET, null, null)),
-                endpoint("POST", "/v1/queries/{id}/renew", exchange -> run(exchange, RENEW, null, null)),
+                endpoint("GET", "/v1/queries/{id}", exchange -> runBare(exchange, GET)),
+                endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
-                endpoint("POST", "/v1/queries/{id}/cancel", exchange -> run(exchange, CANCEL, null, null)),
+                endpoint("POST", "/v1/queries/{id}/cancel", exchange -> runBare(exchange, CANCEL)),
                 endpoint("POST", "/v1/quote", this::quote),
                 new Endpoint(
                         "POST",
@@ -71,7 +78,37 @@ final class QueryEndpoints {
             counted.accept(refusal.response());
             return;
         }
-        askHome(op.tendsLease() ? leaseRoom : queryRoom, op.id(), request, deadline, counted);
+        Semaphore room = op.tendsLease() ? leaseRoom : queryRoom;
+        Runnable ask = () -> askHome(
+                room,
+                op.id(),
+                request,
+                deadline,
+                request instanceof Request.Submit submit && caller.tenantIsImplied(submit.query())
+                        ? first -> retryWithoutTenant(first, submit, room, deadline, counted)
+                        : counted);
+        if (DOT_SEGMENTS.contains(op.id()) && (op.op() == SUBMIT || op.op() == CANCEL)) {
+            askHome(room, op.id(), new Request.Get(op.id()), deadline, found -> {
+                if (found.status() == 200 || found.status() == 202) {
+                    ask.run();
+                } else {
+                    counted.accept(found.status() == 404 ? NOT_FOR_A_URL : found);
+                }
+            });
+        } else {
+            ask.run();
+        }
+    }
+
+    /** An earlier release stored no tenant if the ID's owner had no token. The ID is decided, so this records nothing. */
+    private void retryWithoutTenant(
+            Response first, Request.Submit submit, Semaphore room, Deadline deadline, Consumer<Response> done) {
+        if (first.status() == 409) {
+            Query bare = submit.query().withTenant(Query.DEFAULT_TENANT);
+            askHome(room, bare.id(), new Request.Submit(bare, deadline.remainingMs()), deadline, done);
+        } else {
+            done.accept(first);
+        }
     }
 
     private void askHome(Semaphore room, String id, Request request, Deadline deadline, Consumer<Response> done) {
@@ -87,6 +124,11 @@ final class QueryEndpoints {
 
     private void submit(Exchange exchange) {
         run(exchange, SUBMIT, query(exchange.body(), QueryId.check(exchange.variable())), null);
+    }
+
+    private void runBare(Exchange exchange, dev.tollgate.model.Exchange.Op kind) {
+        exchange.checkNoBody();
+        run(exchange, kind, null, null);
     }
 
     private void complete(Exchange exchange) {

@@ -104,7 +104,8 @@ final class RequestContext {
     /** On the loop, in place of {@link #respond}: the next piece of a 200. */
     void stream(String contentType, Buffer piece, boolean last) {
         if (!over) {
-            begin(200, contentType).setChunked(!last);
+            // Otherwise nginx keeps the quick results back until the slowest is in.
+            begin(200, contentType).setChunked(!last).putHeader("X-Accel-Buffering", "no");
         }
         if (last) {
             end(piece);

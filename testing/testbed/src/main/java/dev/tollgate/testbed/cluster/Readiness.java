@@ -22,7 +22,7 @@ final class Readiness {
 
     /** Whether the node answers at all. Asked for its health, it would search for a leader, and hold up the start. */
     CompletableFuture<Boolean> listens(Node node) {
-        return get(node, "/no-such-page").handle((response, fault) -> fault == null);
+        return get(node, "/live").handle((response, fault) -> fault == null);
     }
 
     /** Whether the node is healthy, and reaches a leader in every cell that is not fenced. */
