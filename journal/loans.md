@@ -51,6 +51,22 @@ borrower may rest a lease on a loan only up to a length that the owner has logge
 costs the first such query a round trip. The fence waits that long. The length only grows, so one day-long lease makes
 every later fence of that cell slow. That is the price of not tracking foreign leases one by one.
 
+## A lowered capacity
+
+A site was lowered from 960 cores to 416 while its owner held 500 and a borrower 300. The owner fell silent, the
+borrower's query ended, and its next leader put 300 cores on the idle loan: 800 of 416. Both ledgers' checks passed, since
+the old capacity was still in force. Only the gossiped figure of the others' use had stood in the way, and a new leader
+has none. Two borrowers that each saw the other as idle could do the same with no election.
+
+Making the new leader wait for that figure would have cured the first order of events only. Now the owner says which of
+its resources are still over a lowered capacity, and a loan takes new work only after its owner has said, under the
+version that lowered it or a later one, that it is not. That fact cannot go stale within a version. The doubt begins when
+a topology is proposed, not when it commits, since an admission can follow it in one batch. A cell that skips a version
+doubts every loan: the version that it missed may have raised what this one lowers.
+
+A cell that hears nobody cannot know that a site was closed. So an owner's sites and links take no new work after 5 s of
+its silence, which leaves floats their use during an election.
+
 ## Quotas
 
 A tenant's quota has to hold across cells. A share for each cell has the fault of a fixed split, and gossiped totals

@@ -1,9 +1,14 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.model.Resource;
+import java.util.Arrays;
+
 /** The borrower's side of loans: it says what it needs, logs what it is lent, and returns what it may not keep idle. */
 final class Borrower {
     /** A float is kept for this long after the resource was last booked. */
     private static final long WARM_TIME = 60 * Timeline.SECOND;
+    /** Outlasts the owner's election. After that, it may have closed a site without this cell's hearing of it. */
+    private static final long TRUST_TIME = 5 * Timeline.SECOND;
 
     private final ResourceStates stocks;
     private final Timeline time;
@@ -15,12 +20,19 @@ final class Borrower {
         counters = new LoanCounters(term);
     }
 
-    void hear(Peer owner, Message.Offer offer) {
+    void hear(Peer owner, Message.Gossip news) {
+        Message.Offer offer = news.asOwner();
         int[] resources = stocks.ownedBy(owner.cell);
         for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
             ResourceState stock = stocks.get(resources[line]);
             counters.raiseLent(stock, owner, offer.lent()[line]);
-            if (stock.ownerSilent || stock.usedByOthers != offer.usedByOthers()[line] || surplus(stock, offer) > 0) {
+            boolean inDoubt = news.charterVersion() < stock.loweredInVersion
+                    || (offer.draining() != null && Arrays.binarySearch(offer.draining(), line) >= 0);
+            if (stock.ownerSilent
+                    || stock.loanInDoubt != inDoubt
+                    || stock.usedByOthers != offer.usedByOthers()[line]
+                    || surplus(stock, offer) > 0) {
+                stock.loanInDoubt = inDoubt;
                 stock.ownerSilent = false;
                 stock.usedByOthers = offer.usedByOthers()[line];
                 stocks.touch(stock);
@@ -32,7 +44,10 @@ final class Borrower {
     void fellSilent(Peer owner) {
         for (int resource : stocks.ownedBy(owner.cell)) {
             ResourceState stock = stocks.get(resource);
-            if (!stock.ownerSilent) {
+            boolean inDoubt = stock.loanInDoubt
+                    || (time.now() - owner.heardAt > TRUST_TIME && stock.resource.kind() != Resource.Kind.QUOTA);
+            if (!stock.ownerSilent || stock.loanInDoubt != inDoubt) {
+                stock.loanInDoubt = inDoubt;
                 stock.ownerSilent = true;
                 stocks.touch(stock);
             }

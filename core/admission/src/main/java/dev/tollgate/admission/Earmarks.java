@@ -76,7 +76,7 @@ final class Earmarks {
     }
 
     private boolean holds(ResourceState stock, Booking booking, long amount) {
-        return amount <= stock.spare()
+        return stock.canEarmark(amount)
                 && (stock.owned
                         || booking.attempt.query.leaseS()
                                 <= stocks.ahead().longestLeaseS(stock.resource.owner(), stocks.cell()));

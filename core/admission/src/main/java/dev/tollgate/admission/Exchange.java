@@ -71,7 +71,7 @@ final class Exchange {
         peer.heardAt = time.now();
         peer.silent = false;
         lender.hear(peer, news.asBorrower(), earlier);
-        borrower.hear(peer, news.asOwner());
+        borrower.hear(peer, news);
         if (news.charterVersion() == charter().version()) {
             term.pricing().hear(peer.cell, news.prices(), time.nowS());
         }

@@ -25,7 +25,7 @@ record LeaderContext(
                 opening.epoch(),
                 time,
                 stocks,
-                new Proposals(opening.epoch(), time, outbox),
+                new Proposals(opening.epoch(), time, stocks, outbox),
                 new Patience(books, time),
                 policy.start(books.estate(), books.cell()),
                 outbox);

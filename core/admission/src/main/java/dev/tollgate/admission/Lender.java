@@ -3,6 +3,7 @@ package dev.tollgate.admission;
 import dev.tollgate.ledger.Loans;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +108,15 @@ final class Lender {
             usedByOthers[line] = ownUse + stock.usedByOthers - use(stock, peer);
             allowance[line] = allowance(stock);
         }
-        return new Message.Offer(lent, usedByOthers, allowance, committed.longestLeaseS(stocks.cell(), peer.cell));
+        int[] draining = IntStream.range(0, owned.length)
+                .filter(line -> stocks.books().draining(owned[line]))
+                .toArray();
+        return new Message.Offer(
+                lent,
+                usedByOthers,
+                allowance,
+                committed.longestLeaseS(stocks.cell(), peer.cell),
+                draining.length == 0 ? null : draining);
     }
 
     private void grant(ResourceState stock, Peer peer, long wanted) {

@@ -47,8 +47,17 @@ public sealed interface Message {
      * @param lent the committed counter
      * @param usedByOthers what cells other than the receiver use
      * @param allowance the most that the receiver may keep idle; 0 recalls it all
+     * @param draining the lines whose reservations and loans exceed a lowered capacity; null for none
      */
-    record Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS) {}
+    record Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS, int @Nullable [] draining) {
+        public Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS) {
+            this(lent, usedByOthers, allowance, longestLeaseS, null);
+        }
+
+        public Offer withUsedByOthers(long[] other) {
+            return new Offer(lent, other, allowance, longestLeaseS, draining);
+        }
+    }
 
     /**
      * By the owner's resources, in order.

@@ -34,6 +34,7 @@ final class Proposals {
 
     private final long epoch;
     private final Timeline time;
+    private final ResourceStates stocks;
     private final Outbox outbox;
     private final Deque<Listener> listeners = new ArrayDeque<>();
     private final Deque<Entry> unsent = new ArrayDeque<>();
@@ -41,13 +42,17 @@ final class Proposals {
     private long lastAppliedSeq;
     private long lastSentAt = Timeline.LONG_AGO;
 
-    Proposals(long epoch, Timeline time, Outbox outbox) {
+    Proposals(long epoch, Timeline time, ResourceStates stocks, Outbox outbox) {
+        this.stocks = stocks;
         this.epoch = epoch;
         this.time = time;
         this.outbox = outbox;
     }
 
     void add(Entry entry, Listener listener) {
+        if (entry instanceof Entry.Amend amend) {
+            stocks.expect(amend.charter());
+        }
         unsent.add(entry);
         listeners.add(listener);
     }

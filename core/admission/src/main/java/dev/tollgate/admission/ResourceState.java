@@ -35,6 +35,10 @@ final class ResourceState {
     boolean reachable = true;
     /** No more can be borrowed while this is so. */
     boolean ownerSilent;
+    /** The loan may be more than the owner can spare, since a capacity has been lowered, and takes no new work. */
+    boolean loanInDoubt;
+    /** The version of the topology under which the owner must say that the resource is within its capacity. */
+    long loweredInVersion;
     /** Counted by {@link Patience}. */
     long silentReviews;
 
@@ -73,10 +77,15 @@ final class ResourceState {
         return holding() - reserved - earmarked;
     }
 
+    /** Whether a booking can have that much at once. */
+    boolean canEarmark(long amount) {
+        return amount <= spare() && !loanInDoubt;
+    }
+
     /** The most that the cell could come to hold, if every idle loan came back. */
     long attainable() {
         long unused = capacity() - usedByOthers;
-        return ownerSilent ? Math.min(unused, onLoan) : unused;
+        return ownerSilent ? Math.min(unused, loanInDoubt ? 0 : onLoan) : unused;
     }
 
     long free() {
@@ -85,7 +94,7 @@ final class ResourceState {
 
     /** Whether capacity or health has fallen below what is already earmarked. */
     boolean overdrawn() {
-        return spare() < 0
+        return !canEarmark(0)
                 || reserved + earmarked > capacity()
                 || (healthy < resource.capacity() && used() - lacking > healthy);
     }

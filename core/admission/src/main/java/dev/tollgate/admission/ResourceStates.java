@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Loans;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
 import dev.tollgate.placement.AvailableCapacity;
@@ -23,6 +24,8 @@ final class ResourceStates implements AvailableCapacity {
         ahead = books.loans().copy();
         takeUpEstate();
         takeUp(books);
+        // Whether a resource has drained since it was last lowered is known only to its owner.
+        Arrays.stream(stocks).forEach(stock -> doubtLoan(stock, estate()));
     }
 
     /** What is committed. */
@@ -76,6 +79,19 @@ final class ResourceStates implements AvailableCapacity {
         return amended;
     }
 
+    /** Follows the proposal of a topology, so that no admission that was planned without it comes after it. */
+    void expect(ClusterConfig config) {
+        Estate next = new Estate(config);
+        // A version that this cell never saw may have raised any capacity, and this one lowered it again.
+        boolean skipped = config.version() > estate().charter().version() + 1;
+        for (ResourceState stock : stocks) {
+            if (config.version() > estate().charter().version()
+                    && (skipped || next.resource(stock.index).capacity() < stock.resource.capacity())) {
+                doubtLoan(stock, next);
+            }
+        }
+    }
+
     /** Follows a change to {@link #ahead}. */
     void recountLoans(ResourceState stock) {
         stock.onLoan = stock.owned ? ahead.outstanding(stock.index) : ahead.outstanding(stock.index, cell());
@@ -124,6 +140,15 @@ final class ResourceStates implements AvailableCapacity {
     @Override
     public boolean reachable(int resource) {
         return stocks[resource].reachable;
+    }
+
+    private void doubtLoan(ResourceState stock, Estate under) {
+        if (!stock.owned) {
+            stock.loanInDoubt = true;
+            stock.loweredInVersion =
+                    Math.max(stock.loweredInVersion, under.charter().version());
+            touch(stock);
+        }
     }
 
     private void takeUpEstate() {

@@ -29,6 +29,12 @@ public record LedgerView(
         return fencedAtMs[other] != NOT_FENCED;
     }
 
+    /** Whether one of the cell's own resources has more reserved and lent than its lowered capacity. */
+    public boolean draining(int resource) {
+        return reserved[resource] + loans.outstanding(resource)
+                > estate.resource(resource).capacity();
+    }
+
     /** Whether a fenced cell's leases have all run out, so that what it borrowed is in nobody's use. */
     public boolean reclaimable(int borrower) {
         return Accounts.reclaimable(fencedAtMs[borrower], clockMs, loans.longestLeaseS(cell, borrower));

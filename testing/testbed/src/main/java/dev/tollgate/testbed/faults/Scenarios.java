@@ -27,6 +27,10 @@ public final class Scenarios {
                     "monotonic clocks are up to a day apart, and run fast or slow",
                     asked -> asked.withClocks(Clocks.Mode.ALL),
                     Outages::clockRates),
+            new Scenario(
+                    "lowered",
+                    "a lent site shrinks, its owner dies, and the borrower elects a leader",
+                    LostLoans::loweredCapacity),
             new Scenario("fence", "a cell dies with loans, and is fenced", Contention::fence),
             new Scenario(
                     "grab",

@@ -41,8 +41,7 @@ final class StaleFigures {
                         news.charterVersion(),
                         news.charter(),
                         news.fencedCells(),
-                        new Message.Offer(
-                                offer.lent(), old.asOwner().usedByOthers(), offer.allowance(), offer.longestLeaseS()),
+                        offer.withUsedByOthers(old.asOwner().usedByOthers()),
                         news.asBorrower(),
                         old.prices());
     }

@@ -1,0 +1,21 @@
+package dev.tollgate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.analysis.workload.Estates;
+import dev.tollgate.testbed.faults.Conditions;
+import dev.tollgate.testbed.faults.Scenarios;
+import dev.tollgate.testbed.faults.Trial;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The fault tests of loans that need no wait for a loan's term. */
+class LoansIT {
+    @Test
+    void aNewLeaderDoesNotRefillALoanOfASiteThatHasShrunk() throws IOException, InterruptedException {
+        Conditions twoCells = Conditions.of(Estates.synthetic(6, 1), 1, 60, null, null);
+        assertThat(Trial.run(Scenarios.named("lowered"), twoCells, false, System.out::println)
+                        .failures())
+                .isEmpty();
+    }
+}
