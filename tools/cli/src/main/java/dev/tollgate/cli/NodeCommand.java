@@ -32,6 +32,7 @@ final class NodeCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.transport.Connection", "info");
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.worker", "info");
+        FatalErrors.exitOnAny();
         NodeConfig.Role role = ConfigFile.read(config).role();
         if (role == NodeConfig.Role.WORKER) {
             Runtime.getRuntime().addShutdownHook(new Thread(Worker.start(config)::close, "stop"));

@@ -18,6 +18,8 @@ final class CheckpointSchedule {
     private long unsavedBytes;
     private long ledgerBytes;
     private boolean saving;
+    private boolean wanted;
+    private boolean savingWanted;
 
     CheckpointSchedule(Tuning tuning) {
         this.tuning = tuning;
@@ -26,12 +28,24 @@ final class CheckpointSchedule {
     /** True if the caller should begin a checkpoint now. */
     synchronized boolean applied(int entryBytes) {
         unsavedBytes += entryBytes + ENTRY_OVERHEAD_BYTES;
-        if (saving || unsavedBytes < Math.max(tuning.checkpointBytes(), LOG_BYTES_PER_LEDGER_BYTE * ledgerBytes)) {
+        long enoughBytes = wanted ? 0 : Math.max(tuning.checkpointBytes(), LOG_BYTES_PER_LEDGER_BYTE * ledgerBytes);
+        if (saving || unsavedBytes < enoughBytes) {
             return false;
         }
         unsavedBytes = 0;
         saving = true;
+        savingWanted = wanted;
+        wanted = false;
         return true;
+    }
+
+    /** Asks for one after the next entry. */
+    synchronized void want() {
+        wanted = true;
+    }
+
+    synchronized boolean owesOne() {
+        return wanted || (saving && savingWanted);
     }
 
     synchronized void saved(Checkpoint checkpoint) {

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.replica.refill.CheckpointService;
+import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
@@ -21,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -41,6 +45,7 @@ public final class Consensus implements AutoCloseable {
 
     private static final long SURVEY_PAUSE_MS = 50;
     private static final long WATCH_PAUSE_MS = 500;
+    private static final long SCRUB_PAUSE_MS = 5000;
 
     /** Called from any thread. No call may block. */
     public interface Listener {
@@ -76,6 +81,7 @@ public final class Consensus implements AutoCloseable {
     private final @Nullable Tls tls;
     private final Addresses addresses;
     private final LedgerMachine machine;
+    private final CheckpointKeeper keeper;
     private final RaftServer server;
     private final Survey survey;
     private final Handover handover;
@@ -99,8 +105,13 @@ public final class Consensus implements AutoCloseable {
             Settings.secure(parameters, tls);
         }
         addresses = new Addresses(members.addresses());
-        Transport.install(new Transport.Parts(addresses, rule, candidacy, log, checkpoints), properties, parameters);
         machine = new LedgerMachine(data, founding, tuning, checkpoints, log, listener);
+        Refill refill =
+                new Refill(data, checkpoints, members::others, name -> Settings.dial(addresses.target(name), tls));
+        keeper = new CheckpointKeeper(refill, new Scrub(checkpoints, SCRUB_PAUSE_MS), machine, log, listener::failed);
+        Transport.install(new Transport.Parts(addresses, rule, candidacy, log, keeper), properties, parameters);
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (services, types) -> services.addService(new CheckpointService(data, checkpoints)));
         RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(members.self()))
@@ -119,6 +130,7 @@ public final class Consensus implements AutoCloseable {
 
     public void start() throws IOException {
         server.start();
+        keeper.start();
         watcher.execute(() -> repeat(this::watch));
         watcher.execute(() -> repeat(vigil::step));
         watcher.execute(() -> repeat(abdication::step));
@@ -203,7 +215,13 @@ public final class Consensus implements AutoCloseable {
 
     /** Why it neither votes nor answers, or null once it has caught up. */
     public @Nullable String obstacle() {
-        return rule.caughtUp() ? null : survey.obstacle();
+        String copying = keeper.obstacle();
+        return copying != null || rule.caughtUp() ? copying : survey.obstacle();
+    }
+
+    /** Whether a stored file is damaged, and not yet replaced. */
+    public boolean isDamaged() {
+        return keeper.isDamaged();
     }
 
     public DiskHistory history() {
@@ -219,6 +237,7 @@ public final class Consensus implements AutoCloseable {
         closed = true;
         watcher.shutdownNow();
         proposer.shutdownNow();
+        keeper.close();
         try (tls) {
             server.close();
         } finally {

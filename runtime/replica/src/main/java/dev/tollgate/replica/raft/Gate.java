@@ -28,19 +28,22 @@ final class Gate implements InvocationHandler {
     private final RestartRule rule;
     private final Candidacy candidacy;
     private final LocalLog log;
+    private final CheckpointKeeper keeper;
 
-    private Gate(RaftServer server, RestartRule rule, Candidacy candidacy, LocalLog log) {
+    private Gate(RaftServer server, RestartRule rule, Candidacy candidacy, LocalLog log, CheckpointKeeper keeper) {
         this.server = server;
         this.rule = rule;
         this.candidacy = candidacy;
         this.log = log;
+        this.keeper = keeper;
     }
 
-    static RaftServer around(RaftServer server, RestartRule rule, Candidacy candidacy, LocalLog log) {
+    static RaftServer around(
+            RaftServer server, RestartRule rule, Candidacy candidacy, LocalLog log, CheckpointKeeper keeper) {
         return (RaftServer) Proxy.newProxyInstance(
                 RaftServer.class.getClassLoader(),
                 new Class<?>[] {RaftServer.class},
-                new Gate(server, rule, candidacy, log));
+                new Gate(server, rule, candidacy, log, keeper));
     }
 
     /** Ratis's client and admin services share the port. Nothing uses them, so they are shut. */
@@ -89,7 +92,7 @@ final class Gate implements InvocationHandler {
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
         require(rule.mayFollow(request.getLeaderTerm()));
-        return server.installSnapshot(request);
+        return keeper.answer(request, server);
     }
 
     private StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request) throws IOException {

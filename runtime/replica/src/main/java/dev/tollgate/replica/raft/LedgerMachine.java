@@ -12,16 +12,18 @@ import dev.tollgate.replica.store.DiskHistory;
 import dev.tollgate.replica.store.LogFolderSync;
 import dev.tollgate.replica.store.Position;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -37,12 +39,14 @@ final class LedgerMachine extends BaseStateMachine {
     private final Snapshot founding;
     private final Tuning tuning;
     private final Checkpoints checkpoints;
-    private final CheckpointStorage storage;
+    private final CheckpointStorage storage = new CheckpointStorage();
     private final LocalLog log;
     private final Consensus.Listener listener;
     private final LogFolderSync logFolder;
     private volatile State state;
     private volatile boolean paused;
+    private volatile long holdLogUntilNanos = System.nanoTime();
+    private volatile @Nullable Checkpoint offered;
     private @Nullable Proposal appended;
 
     /** All that is replaced when a checkpoint is loaded. */
@@ -62,7 +66,6 @@ final class LedgerMachine extends BaseStateMachine {
         this.checkpoints = checkpoints;
         this.log = log;
         this.listener = listener;
-        storage = new CheckpointStorage(data, checkpoints);
         logFolder = new LogFolderSync(data);
         state = load();
     }
@@ -73,8 +76,11 @@ final class LedgerMachine extends BaseStateMachine {
         DiskHistory history = new DiskHistory(data.scratch().resolve("history"), latest, listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (latest != null) {
-            storage.offer(latest);
+            storage.saved(latest.position());
             schedule.saved(latest);
+            if (!latest.hasAllChecksums()) {
+                schedule.want();
+            }
             setLastAppliedTermIndex(Votes.termIndex(latest.position()));
         }
         return new State(history, new Ledger(snapshot, history), schedule, new Proposal.Joiner());
@@ -147,7 +153,7 @@ final class LedgerMachine extends BaseStateMachine {
             Future<?> unused = now.history
                     .checkpoint(checkpoints, position, now.ledger.snapshot())
                     .thenAccept(saved -> {
-                        storage.offer(saved);
+                        storage.saved(saved.position());
                         now.schedule.saved(saved);
                     });
         }
@@ -167,34 +173,69 @@ final class LedgerMachine extends BaseStateMachine {
     /** Checkpoints are taken in the background. This only tells Ratis how far it may purge. */
     @Override
     public long takeSnapshot() {
-        return paused || checkpoints.kept() ? RaftLog.INVALID_LOG_INDEX : state.schedule.purgeableIndex();
+        return paused || System.nanoTime() - holdLogUntilNanos < 0
+                ? RaftLog.INVALID_LOG_INDEX
+                : state.schedule.purgeableIndex();
     }
 
-    /** Ratis has received a whole checkpoint, and is about to move it into place. */
+    /** Purges nothing for that long, since a follower will need the log from the checkpoint that it is copying. */
+    void holdLog(Duration time) {
+        holdLogUntilNanos = System.nanoTime() + time.toNanos();
+    }
+
+    /** The checkpoint to give Ratis when it next asks for one. */
+    void offer(@Nullable Checkpoint copied) {
+        offered = copied;
+    }
+
+    /** Ratis drops its log once this has answered, so the checkpoint is durable by then, and votes see it. */
+    @Override
+    public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(RoleInfoProto role, TermIndex firstInLog) {
+        Checkpoint copied = offered;
+        if (copied == null
+                || copied.position().index() <= log.division().getRaftLog().getLastCommittedIndex()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        try {
+            storage.saved(checkpoints.adopt(copied.folder(), copied.position()).position());
+            return CompletableFuture.completedFuture(Votes.termIndex(copied.position()));
+        } catch (IOException fault) {
+            listener.failed(fault);
+            return CompletableFuture.failedFuture(fault);
+        }
+    }
+
     @Override
     public synchronized void pause() {
         paused = true;
         state.history.close();
-        storage.setReplacing(true);
-        try {
-            checkpoints.syncIncoming();
-        } catch (IOException fault) {
-            listener.failed(fault);
-            throw new UncheckedIOException(fault);
-        }
     }
 
     @Override
     public synchronized void reinitialize() throws IOException {
         try {
-            checkpoints.settleIncoming();
             state = load();
+            checkpoints.dropAllBut(1);
         } catch (IOException fault) {
             listener.failed(fault);
             throw fault;
         }
-        storage.setReplacing(false);
         paused = false;
+    }
+
+    /** Puts another replica's files under the history, and saves the result soon. False if that checkpoint is too old. */
+    boolean repairFrom(Checkpoint good) {
+        State now = state;
+        boolean repaired = !paused && now.history.rebase(good);
+        if (repaired) {
+            now.schedule.want();
+        }
+        return repaired;
+    }
+
+    /** Whether the latest checkpoint is known to be wanting, and about to be replaced. */
+    boolean owesCheckpoint() {
+        return state.schedule.owesOne();
     }
 
     @Override

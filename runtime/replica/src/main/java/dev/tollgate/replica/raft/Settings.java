@@ -2,19 +2,26 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.transport.Tls;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.NetUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /** Ratis's settings. journal/replication.md gives the reasons at length. */
 final class Settings {
@@ -23,6 +30,9 @@ final class Settings {
 
     static final long ELECTION_MAX_MS = 1600;
     static final int MAX_ENTRY_BYTES = 2 * Proposal.MAX_BYTES;
+
+    /** The default leaves a long link nearly idle. */
+    private static final SizeInBytes FLOW_CONTROL_WINDOW = SizeInBytes.valueOf("16MB");
 
     static {
         // Otherwise gRPC unpacks a native library into the temporary folder, though it is told not to use it.
@@ -51,6 +61,24 @@ final class Settings {
                         .build());
     }
 
+    /** A connection of its own to another replica's Raft port. */
+    static ManagedChannel dial(String target, @Nullable Tls tls) {
+        NettyChannelBuilder channel = NettyChannelBuilder.forTarget(target)
+                .proxyDetector(address -> null)
+                .flowControlWindow(FLOW_CONTROL_WINDOW.getSizeInt());
+        if (tls == null) {
+            return channel.usePlaintext().build();
+        }
+        try {
+            SslContextBuilder context =
+                    SslContextBuilder.forClient().keyManager(tls.keyManager()).trustManager(tls.trustManager());
+            return channel.sslContext(GrpcSslContexts.configure(context).build())
+                    .build();
+        } catch (SSLException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
     private static void network(RaftProperties properties, InetSocketAddress listen) {
         GrpcConfigKeys.Server.setHost(properties, listen.getHostString());
         GrpcConfigKeys.Server.setPort(properties, listen.getPort());
@@ -58,15 +86,12 @@ final class Settings {
         GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
         GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
         GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
-        // The defaults leave a long link nearly idle.
-        GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("16MB"));
+        GrpcConfigKeys.setFlowControlWindow(properties, FLOW_CONTROL_WINDOW);
         GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 256);
         RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,3, 200ms," + Integer.MAX_VALUE / 2);
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
-        // Their product, 8 s, is how long a piece of a checkpoint may take.
-        GrpcConfigKeys.Server.setInstallSnapshotRequestElementLimit(properties, 32);
-        GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(properties, millis(250));
+        // Ratis's own transfer keeps every piece on the heap, and cannot resume. The follower fetches for itself.
+        RaftServerConfigKeys.Log.Appender.setInstallSnapshotEnabled(properties, false);
     }
 
     private static void elections(RaftProperties properties, Tuning tuning) {

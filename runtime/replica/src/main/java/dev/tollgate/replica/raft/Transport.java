@@ -1,6 +1,5 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.replica.store.Checkpoints;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -18,7 +17,7 @@ import org.apache.ratis.server.leader.LogAppender;
 public final class Transport implements RpcType {
     private static final String PARTS = "tollgate.transport";
 
-    record Parts(Addresses addresses, RestartRule rule, Candidacy candidacy, LocalLog log, Checkpoints checkpoints) {}
+    record Parts(Addresses addresses, RestartRule rule, Candidacy candidacy, LocalLog log, CheckpointKeeper keeper) {}
 
     static void install(Parts parts, RaftProperties properties, Parameters parameters) {
         RaftConfigKeys.Rpc.setType(properties, new Transport());
@@ -42,14 +41,14 @@ public final class Transport implements RpcType {
 
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer server) {
-                RaftServer gated = Gate.around(server, parts.rule, parts.candidacy, parts.log);
+                RaftServer gated = Gate.around(server, parts.rule, parts.candidacy, parts.log, parts.keeper);
                 GrpcServicesImpl grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(gated);
                 return new Dialler(grpc, parts.addresses, parts.rule, parts.candidacy);
             }
 
             @Override
             public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-                return new Appender(server, state, follower, parts.checkpoints);
+                return new Appender(server, state, follower);
             }
         };
     }

@@ -101,7 +101,10 @@ final class Votes {
     }
 
     private static RaftRpcReplyProto.Builder header(RequestVoteRequestProto request) {
-        RaftRpcRequestProto asked = request.getServerRequest();
+        return replyHeader(request.getServerRequest());
+    }
+
+    static RaftRpcReplyProto.Builder replyHeader(RaftRpcRequestProto asked) {
         return RaftRpcReplyProto.newBuilder()
                 .setRequestorId(asked.getRequestorId())
                 .setReplyId(asked.getReplyId())

@@ -1,2 +1,2 @@
-/** The ledger on Apache Ratis. Nothing outside this package sees a Ratis type. */
+/** The ledger on Apache Ratis. Nothing outside this module sees a Ratis type. */
 package dev.tollgate.replica.raft;

@@ -18,7 +18,7 @@ public final class Backup {
 
     private Backup() {}
 
-    /** The target must not exist. It appears only when it is whole and synced. */
+    /** The target must not exist. It appears only when it is whole, checked and synced. */
     public static void take(DataFolder source, Path target) throws IOException {
         Path whole = target.toAbsolutePath().normalize();
         if (Files.exists(whole) || whole.startsWith(source.root())) {
@@ -33,11 +33,22 @@ public final class Backup {
             for (Path entry : Folders.walk(frozen.root())) {
                 Files.copy(entry, draft.resolve(frozen.root().relativize(entry)));
             }
+            verify(new DataFolder(draft, source.identity()), source.scratch());
             Folders.publish(draft, whole);
         } finally {
             Folders.delete(frozen.root());
             Folders.delete(draft);
         }
+    }
+
+    /** Reads a folder that no replica uses. RocksDB's library is unpacked in {@code scratch}. */
+    public static void verify(DataFolder data, Path scratch) throws IOException {
+        EventTables.loadLibrary(scratch);
+        Checkpoint latest = new Checkpoints(data).latest();
+        if (latest != null) {
+            latest.verify();
+        }
+        LogSegments.verify(data.log());
     }
 
     /** Links keep the files alive during the slow copy. The log goes first, so that it reaches back to the checkpoint. */

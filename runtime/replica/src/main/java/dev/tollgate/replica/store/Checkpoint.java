@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -17,18 +19,57 @@ import java.util.zip.GZIPOutputStream;
  *
  * @param ledgerBytes the size of the one part that each checkpoint writes anew
  */
-public record Checkpoint(Path folder, Position position, List<Path> files, long ledgerBytes) {
+public record Checkpoint(Path folder, Position position, List<Path> files, Manifest manifest, long ledgerBytes) {
     static final String LEDGER = "ledger.smile";
 
-    /** The folder's name is TERM_INDEX. */
-    static Checkpoint at(Path folder) throws IOException {
-        String[] name = folder.getFileName().toString().split("_", -1);
-        // Ratis leaves a digest beside each file that it receives.
+    public static Checkpoint at(Path folder) throws IOException {
+        // Release 0.1.0 left a digest beside each file that it received.
         List<Path> files = Folders.list(folder).stream()
                 .filter(file -> !file.toString().endsWith(".md5"))
                 .toList();
-        Position position = new Position(Long.parseLong(name[0]), Long.parseLong(name[1]));
-        return new Checkpoint(folder, position, files, Files.size(folder.resolve(LEDGER)));
+        return new Checkpoint(
+                folder, position(folder), files, Manifest.read(folder), Files.size(folder.resolve(LEDGER)));
+    }
+
+    public static String folderName(Position position) {
+        return position.term() + "_" + position.index();
+    }
+
+    static Position position(Path folder) {
+        String[] name = folder.getFileName().toString().split("_", -1);
+        return new Position(Long.parseLong(name[0]), Long.parseLong(name[1]));
+    }
+
+    /** For a name that another replica gave. */
+    public static Path file(Path folder, String name) throws IOException {
+        if (!name.matches("\\w[\\w.-]*")) {
+            throw new IOException("'" + name + "' is no name of a checkpoint's file");
+        }
+        return folder.resolve(name);
+    }
+
+    static boolean isTable(Path file) {
+        return file.toString().endsWith(".sst");
+    }
+
+    /** Of all that it holds or should hold, but for the manifest. */
+    Set<String> fileNames() {
+        Set<String> names = new HashSet<>(manifest.files().keySet());
+        files.forEach(file -> names.add(file.getFileName().toString()));
+        names.remove(Manifest.FILE);
+        return names;
+    }
+
+    public boolean hasAllChecksums() {
+        return manifest.files().keySet().containsAll(fileNames());
+    }
+
+    /** Reads all of it. */
+    public void verify() throws IOException {
+        for (String name : fileNames()) {
+            manifest.verify(folder.resolve(name));
+        }
+        ledger();
     }
 
     /** GZIP is here for its checksum as much as for the size. */
@@ -48,9 +89,9 @@ public record Checkpoint(Path folder, Position position, List<Path> files, long 
     void restoreHistory(Path target) throws IOException {
         for (Path file : files) {
             Path copy = target.resolve(file.getFileName());
-            if (file.toString().endsWith(".sst")) {
+            if (isTable(file)) {
                 Files.createLink(copy, file);
-            } else if (!file.endsWith(LEDGER)) {
+            } else if (!file.endsWith(LEDGER) && !file.endsWith(Manifest.FILE)) {
                 Files.copy(file, copy);
             }
         }

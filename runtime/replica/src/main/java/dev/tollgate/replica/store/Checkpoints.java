@@ -1,7 +1,5 @@
 package dev.tollgate.replica.store;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.ledger.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,29 +8,37 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's checkpoints. Each appears and disappears whole, by a rename. */
 public final class Checkpoints {
     private final DataFolder data;
-    private volatile long keepUntilNanos = System.nanoTime();
+    private final Map<Position, Long> pinnedUntilNanos = new ConcurrentHashMap<>();
 
     public Checkpoints(DataFolder data) {
         this.data = data;
     }
 
-    public @Nullable Checkpoint latest() throws IOException {
-        return all().stream().max(Comparator.comparing(Checkpoint::position)).orElse(null);
+    public synchronized @Nullable Checkpoint latest() throws IOException {
+        List<Position> all = newestFirst();
+        return all.isEmpty() ? null : Checkpoint.at(folder(all.get(0)));
     }
 
-    private List<Checkpoint> all() throws IOException {
-        List<Checkpoint> found = new ArrayList<>();
+    private List<Position> newestFirst() throws IOException {
+        List<Position> found = new ArrayList<>();
         for (Path folder : Folders.list(data.checkpoints())) {
             if (folder.getFileName().toString().matches("[0-9]+_[0-9]+")) {
-                found.add(Checkpoint.at(folder));
+                found.add(Checkpoint.position(folder));
             }
         }
+        found.sort(Comparator.reverseOrder());
         return found;
+    }
+
+    private Path folder(Position position) {
+        return data.checkpoints().resolve(Checkpoint.folderName(position));
     }
 
     /** A path at which nothing exists. */
@@ -42,44 +48,36 @@ public final class Checkpoints {
         return draft;
     }
 
-    Checkpoint publish(Path draft, Position position, Snapshot ledger) throws IOException {
+    /** Completes a draft that holds the history's files. {@code known} has the checksums of its older tables. */
+    Checkpoint publish(Path draft, Position position, Snapshot ledger, Manifest known) throws IOException {
         Checkpoint.writeLedger(draft, ledger);
-        Path folder = Files.createDirectories(data.checkpoints()).resolve(position.term() + "_" + position.index());
-        Folders.publish(draft, folder);
-        if (!kept()) {
-            dropAllBut(2);
+        known.next(draft).write(draft);
+        return adopt(draft, position);
+    }
+
+    /** Moves a whole checkpoint into place. */
+    public Checkpoint adopt(Path whole, Position position) throws IOException {
+        Files.createDirectories(data.checkpoints());
+        Folders.publish(whole, folder(position));
+        Checkpoint adopted = Checkpoint.at(folder(position));
+        // A reader that has just listed the one before has yet to pin it.
+        dropAllBut(2);
+        return adopted;
+    }
+
+    /** The folder of a checkpoint, which is not dropped for that long. It may be gone already. */
+    public Path pin(Position position, Duration time) {
+        pinnedUntilNanos.put(position, System.nanoTime() + time.toNanos());
+        return folder(position);
+    }
+
+    public synchronized void dropAllBut(int newest) throws IOException {
+        long now = System.nanoTime();
+        pinnedUntilNanos.values().removeIf(until -> now - until > 0);
+        for (Position old : newestFirst().stream().skip(newest).toList()) {
+            if (!pinnedUntilNanos.containsKey(old)) {
+                Folders.delete(Files.move(folder(old), data.scratch().resolve("dropped")));
+            }
         }
-        return Checkpoint.at(folder);
-    }
-
-    /** Keeps every checkpoint for that long, because one is being sent. */
-    public void keepFor(Duration time) {
-        keepUntilNanos = System.nanoTime() + time.toNanos();
-    }
-
-    public boolean kept() {
-        return System.nanoTime() - keepUntilNanos < 0;
-    }
-
-    /** The one before the latest stays, since a transfer of it may be about to begin. */
-    private void dropAllBut(int count) throws IOException {
-        List<Checkpoint> doomed = all().stream()
-                .sorted(Comparator.comparing(Checkpoint::position).reversed())
-                .skip(count)
-                .toList();
-        for (Checkpoint old : doomed) {
-            Folders.delete(Files.move(old.folder(), draft()));
-        }
-    }
-
-    /** Ratis syncs no file that it receives, and drops its log as soon as it has renamed them. */
-    public void syncIncoming() throws IOException {
-        Folders.syncAll(data.incoming());
-    }
-
-    /** Once Ratis has moved a received checkpoint into place. Removes what failed transfers left. */
-    public void settleIncoming() throws IOException {
-        Folders.sync(requireNonNull(data.checkpoints().getParent()));
-        Folders.delete(data.incoming());
     }
 }

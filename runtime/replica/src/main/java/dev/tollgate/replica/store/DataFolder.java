@@ -87,7 +87,6 @@ public record DataFolder(Path root, Identity identity) {
         return group().resolve("current");
     }
 
-    /** Ratis replaces this whole folder when the leader sends a checkpoint. */
     public Path checkpoints() {
         return group().resolve("sm");
     }
@@ -97,9 +96,9 @@ public record DataFolder(Path root, Identity identity) {
         return root.resolve("scratch");
     }
 
-    /** Where a checkpoint from the leader is collected. */
+    /** Where a checkpoint of another replica is collected. It outlasts a restart. */
     public Path incoming() {
-        return scratch().resolve("incoming");
+        return root.resolve("incoming");
     }
 
     /** The running replica deletes it as it obeys. One that is there at a start is deleted unheard. */

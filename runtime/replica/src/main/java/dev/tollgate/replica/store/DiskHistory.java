@@ -36,31 +36,46 @@ public final class DiskHistory implements History, AutoCloseable {
         T on(EventTables tables) throws RocksDBException, IOException;
     }
 
-    private final EventTables tables;
+    /** RocksDB's working copy of a checkpoint. */
+    private static final class WorkingCopy {
+        final Path folder;
+        final EventTables tables;
+        volatile Manifest checksums;
+
+        WorkingCopy(Path folder, @Nullable Checkpoint from) throws IOException {
+            this.folder = folder;
+            checksums = from == null ? Manifest.EMPTY : from.manifest();
+            Folders.delete(folder);
+            Files.createDirectories(folder);
+            if (from != null) {
+                from.restoreHistory(folder);
+            }
+            try {
+                tables = new EventTables(folder);
+            } catch (RocksDBException fault) {
+                throw new IOException(fault.getMessage(), fault);
+            }
+        }
+    }
+
     private final Consumer<Throwable> onFault;
     private final ExecutorService encoder = Executors.newSingleThreadExecutor(Threads.named("history-encoder"));
     private final ExecutorService writer = Executors.newSingleThreadExecutor(Threads.named("history-writer"));
+    private final ExecutorService publisher = Executors.newSingleThreadExecutor(Threads.named("history-publisher"));
     private final Semaphore room = new Semaphore(MAX_UNWRITTEN_EVENTS);
     private final Map<String, Decided> unwrittenDecisions = new ConcurrentHashMap<>();
     private final Map<String, Lease.State> unwrittenEndings = new ConcurrentHashMap<>();
     private final Absences absences = new Absences();
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private volatile boolean usable = true;
+    private volatile WorkingCopy copy;
     private List<Event> page = new ArrayList<>();
 
     /** Replaces {@code folder} by the checkpoint's content. {@code onFault} hears of a failed read or write. */
     public DiskHistory(Path folder, @Nullable Checkpoint from, Consumer<Throwable> onFault) throws IOException {
         this.onFault = onFault;
         Folders.delete(folder);
-        Files.createDirectories(folder);
-        if (from != null) {
-            from.restoreHistory(folder);
-        }
-        try {
-            tables = new EventTables(folder);
-        } catch (RocksDBException fault) {
-            throw new IOException(fault.getMessage(), fault);
-        }
+        copy = new WorkingCopy(folder.resolve("a"), from);
     }
 
     @Override
@@ -93,7 +108,7 @@ public final class DiskHistory implements History, AutoCloseable {
     }
 
     private List<Event> write(List<Event> events, List<byte[]> encoded) throws RocksDBException {
-        tables.write(events, encoded);
+        copy.tables.write(events, encoded);
         for (Event event : events) {
             if (event instanceof Event.Admit admit) {
                 unwrittenDecisions.remove(admit.id());
@@ -123,7 +138,8 @@ public final class DiskHistory implements History, AutoCloseable {
             return;
         }
         try {
-            absences.addIf(id, sought -> usable && !unwrittenDecisions.containsKey(sought) && !tables.mayHave(sought));
+            absences.addIf(
+                    id, sought -> usable && !unwrittenDecisions.containsKey(sought) && !copy.tables.mayHave(sought));
         } finally {
             closing.readLock().unlock();
         }
@@ -137,11 +153,61 @@ public final class DiskHistory implements History, AutoCloseable {
 
     /** Saves the history as it is now, with the ledger that goes with it, without making the caller wait. */
     public CompletableFuture<Checkpoint> checkpoint(Checkpoints into, Position position, Snapshot ledger) {
+        record Draft(Path folder, WorkingCopy of) {}
         return inTurn(open -> {
-            Path draft = into.draft();
-            open.checkpoint(draft);
-            return into.publish(draft, position, ledger);
+                    Path folder = into.draft();
+                    open.checkpoint(folder);
+                    return new Draft(folder, copy);
+                })
+                .thenApplyAsync(
+                        draft -> use(open -> {
+                            Checkpoint saved = into.publish(draft.folder, position, ledger, draft.of.checksums);
+                            draft.of.checksums = saved.manifest();
+                            return saved;
+                        }),
+                        publisher);
+    }
+
+    /**
+     * Takes another replica's files in place of its own, and adds the later events. The checkpoint must not be ahead of
+     * what was appended. False if those events cannot be read, and then nothing has changed.
+     */
+    public boolean rebase(Checkpoint good) {
+        return CompletableFuture.supplyAsync(() -> rebaseInTurn(good), writer).join();
+    }
+
+    private boolean rebaseInTurn(Checkpoint good) {
+        WorkingCopy old = copy;
+        WorkingCopy fresh =
+                use(open -> new WorkingCopy(old.folder.resolveSibling(old.folder.endsWith("a") ? "b" : "a"), good));
+        boolean whole = use(open -> caughtUp(fresh.tables, open)) && switchTo(fresh);
+        WorkingCopy unused = whole ? old : fresh;
+        unused.tables.close();
+        return use(open -> {
+            Folders.delete(unused.folder);
+            return whole;
         });
+    }
+
+    private boolean switchTo(WorkingCopy fresh) {
+        closing.writeLock().lock();
+        try {
+            if (usable) {
+                copy = fresh;
+            }
+            return usable;
+        } finally {
+            closing.writeLock().unlock();
+        }
+    }
+
+    private static boolean caughtUp(EventTables behind, EventTables ahead) {
+        try {
+            behind.catchUpWith(ahead);
+            return true;
+        } catch (RocksDBException damaged) {
+            return false;
+        }
     }
 
     private <T> CompletableFuture<T> inTurn(Access<T> access) {
@@ -163,7 +229,7 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private <T> T guarded(Access<T> access) {
         try {
-            return access.on(tables);
+            return access.on(copy.tables);
         } catch (RocksDBException | IOException | RuntimeException | OutOfMemoryError fault) {
             usable = false;
             onFault.accept(fault);
@@ -177,9 +243,10 @@ public final class DiskHistory implements History, AutoCloseable {
         usable = false;
         encoder.shutdown();
         writer.shutdown();
+        publisher.shutdown();
         closing.writeLock().lock();
         try {
-            tables.close();
+            copy.tables.close();
         } finally {
             closing.writeLock().unlock();
         }

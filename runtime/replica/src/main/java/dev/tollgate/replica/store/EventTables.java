@@ -28,10 +28,12 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -83,13 +85,31 @@ final class EventTables implements AutoCloseable {
     }
 
     /** By default RocksDB unpacks its library into the temporary folder, where a killed process leaves it. */
-    private static synchronized void loadLibrary(Path folder) throws IOException {
+    static synchronized void loadLibrary(Path folder) throws IOException {
         if (!libraryLoaded) {
-            Path unpacked = Files.createDirectories(folder.resolve("native"));
-            NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+            Path unpacked = Files.createTempDirectory(folder, "native");
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+            } catch (UnsatisfiedLinkError fault) {
+                throw new IOException("RocksDB's library cannot run from " + folder
+                        + ". If that volume is mounted noexec, mount it without. (" + fault.getMessage() + ")");
+            } finally {
+                Folders.delete(unpacked);
+            }
             RocksDB.loadLibrary();
-            Folders.delete(unpacked);
             libraryLoaded = true;
+        }
+    }
+
+    /** Reads every block of a table but for its filters. The library must be loaded. */
+    static boolean blocksAreIntact(Path table) {
+        try (Options options = new Options();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(table.toString());
+            reader.verifyChecksum();
+            return true;
+        } catch (RocksDBException damaged) {
+            return false;
         }
     }
 
@@ -182,6 +202,21 @@ final class EventTables implements AutoCloseable {
         return (page.size() > MOST_FOR_ONE_THREAD ? page.parallelStream() : page.stream())
                 .map(bytes -> Binary.decode(bytes, Event.class))
                 .toList();
+    }
+
+    /** Appends the events of {@code ahead} that these tables lack. */
+    void catchUpWith(EventTables ahead) throws RocksDBException {
+        long last;
+        try (RocksIterator cursor = db.newIterator(events)) {
+            cursor.seekToLast();
+            cursor.status();
+            last = cursor.isValid() ? ByteBuffer.wrap(cursor.key()).getLong() : 0;
+        }
+        List<Event> page = ahead.read(last, MOST_FOR_ONE_THREAD);
+        while (!page.isEmpty()) {
+            write(page, encode(page));
+            page = ahead.read(page.get(page.size() - 1).seq(), MOST_FOR_ONE_THREAD);
+        }
     }
 
     /** Flushes, and links every table file into a new folder. */

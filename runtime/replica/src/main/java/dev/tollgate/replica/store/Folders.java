@@ -17,7 +17,7 @@ public final class Folders {
     private Folders() {}
 
     /** Sorted by name. Empty if the folder is missing. */
-    static List<Path> list(Path folder) throws IOException {
+    public static List<Path> list(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
             return List.of();
         }
@@ -35,7 +35,7 @@ public final class Folders {
         }
     }
 
-    static void delete(Path folder) throws IOException {
+    public static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
             FileUtils.deleteFully(folder);
         }

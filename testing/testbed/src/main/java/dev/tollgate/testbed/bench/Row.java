@@ -31,6 +31,14 @@ public enum Row {
         peak(trial);
         trial.stored = 30_000_000;
     }),
+    REFILL(trial -> {
+        oneCell(trial, 200, Batching.ADAPTIVE);
+        trial.wan = true;
+        trial.load = 0.5;
+        trial.stored = 33_000_000;
+        trial.warmUpS = 10;
+        trial.seconds = 240;
+    }),
     QUALITY(trial -> {
         trial.sites = 100;
         trial.rate = 5000;
@@ -53,6 +61,10 @@ public enum Row {
         Trial trial = new Trial(this);
         settings.accept(trial);
         return trial;
+    }
+
+    boolean storesHistory() {
+        return this == HISTORY || this == REFILL;
     }
 
     @Override

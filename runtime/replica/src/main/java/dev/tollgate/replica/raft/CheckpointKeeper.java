@@ -1,0 +1,221 @@
+package dev.tollgate.replica.raft;
+
+import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.ALREADY_INSTALLED;
+import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.IN_PROGRESS;
+import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.NOT_LEADER;
+
+import dev.tollgate.replica.refill.Refill;
+import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Scrub;
+import dev.tollgate.replica.store.Threads;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this replica's checkpoint whole and within reach of the leader's log, by copying another's when it is not. */
+final class CheckpointKeeper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointKeeper.class);
+    private static final long IDLE_MS = 100;
+    private static final long RETRY_MS = 1000;
+
+    /** The leader asks again as soon as it has an answer. */
+    private static final long NOTICE_PAUSE_MS = 20;
+
+    private final Refill refill;
+    private final Scrub scrub;
+    private final LedgerMachine machine;
+    private final LocalLog log;
+    private final Consumer<Throwable> onFault;
+    private final Thread thread = Threads.named("checkpoint-keeper").newThread(this::run);
+    private volatile long leadersFirstIndex;
+    private volatile @Nullable Checkpoint copied;
+    private volatile boolean damaged;
+    private volatile boolean closed;
+    private long committedAtStart;
+    private long repairIndex;
+    private long nextScrubNanos = System.nanoTime();
+
+    CheckpointKeeper(Refill refill, Scrub scrub, LedgerMachine machine, LocalLog log, Consumer<Throwable> onFault) {
+        this.refill = refill;
+        this.scrub = scrub;
+        this.machine = machine;
+        this.log = log;
+        this.onFault = onFault;
+    }
+
+    void start() {
+        committedAtStart = committedIndex();
+        thread.start();
+    }
+
+    /**
+     * Answers a leader's notice that its log no longer reaches back to this replica's. Ratis hears of it only once the
+     * copy is whole: its own state for a transfer would not outlast a change of leader.
+     */
+    InstallSnapshotReplyProto answer(InstallSnapshotRequestProto notice, RaftServer server) throws IOException {
+        long first = notice.getNotification().getFirstAvailableTermIndex().getIndex();
+        if (first == 0) {
+            // There is nothing to copy, or the leader is of a release that pushes its files. Ratis says which.
+            return server.installSnapshot(notice);
+        }
+        // In this order, so that what is committed is in the log of that term's leader.
+        long committed = committedIndex();
+        long term = log.division().getInfo().getCurrentTerm();
+        if (notice.getLeaderTerm() != term) {
+            return reply(notice, term, notice.getLeaderTerm() < term ? NOT_LEADER : IN_PROGRESS, -1);
+        }
+        if (committed >= first) {
+            return reply(notice, term, ALREADY_INSTALLED, committed);
+        }
+        leadersFirstIndex = first;
+        synchronized (this) {
+            Checkpoint whole = copied;
+            if (whole != null && whole.position().index() >= neededIndex()) {
+                return install(notice, whole, server);
+            }
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NOTICE_PAUSE_MS));
+        return reply(notice, term, IN_PROGRESS, -1);
+    }
+
+    private InstallSnapshotReplyProto install(InstallSnapshotRequestProto notice, Checkpoint whole, RaftServer server)
+            throws IOException {
+        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder();
+        // Ratis declines unless the notice names an entry beyond the one after its own checkpoint.
+        reaching.getNotificationBuilder()
+                .getFirstAvailableTermIndexBuilder()
+                .setIndex(whole.position().index() + 1);
+        machine.offer(whole);
+        try {
+            return server.installSnapshot(reaching.build());
+        } finally {
+            machine.offer(null);
+            leadersFirstIndex = 0;
+            copied = null;
+        }
+    }
+
+    private static InstallSnapshotReplyProto reply(
+            InstallSnapshotRequestProto notice, long term, InstallSnapshotResult result, long index) {
+        return InstallSnapshotReplyProto.newBuilder()
+                .setServerReply(Votes.replyHeader(notice.getServerRequest()))
+                .setTerm(term)
+                .setResult(result)
+                .setSnapshotIndex(index)
+                .build();
+    }
+
+    private long committedIndex() {
+        return log.division().getRaftLog().getLastCommittedIndex();
+    }
+
+    private boolean isBehind() {
+        return leadersFirstIndex > 0 && committedIndex() < leadersFirstIndex;
+    }
+
+    private long neededIndex() {
+        return Math.max(leadersFirstIndex - 1, committedIndex() + 1);
+    }
+
+    private void run() {
+        try {
+            while (!closed) {
+                Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
+            }
+        } catch (InterruptedException | IOException | RuntimeException fault) {
+            if (!closed) {
+                onFault.accept(fault);
+            }
+        }
+    }
+
+    private long catchUp() throws IOException, InterruptedException {
+        long needed;
+        synchronized (this) {
+            // The copy replaces every file.
+            damaged = false;
+            needed = neededIndex();
+            if (!isBehind() || (copied != null && copied.position().index() >= needed)) {
+                return IDLE_MS;
+            }
+            copied = null;
+        }
+        copied = refill.attempt(needed, leader());
+        return copied == null ? RETRY_MS : 0;
+    }
+
+    private long scrub() throws IOException {
+        if (System.nanoTime() - nextScrubNanos < 0 || machine.owesCheckpoint()) {
+            return IDLE_MS;
+        }
+        // A replica that has just started may be about to go on with a copy.
+        if (committedIndex() > committedAtStart) {
+            synchronized (this) {
+                copied = null;
+            }
+            refill.discard();
+        }
+        try {
+            nextScrubNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(scrub.step());
+        } catch (IOException fault) {
+            LOG.error("{}. This replica repairs itself from another's copy.", fault.toString());
+            damaged = true;
+            repairIndex = 0;
+        }
+        return 0;
+    }
+
+    private long repair() throws IOException, InterruptedException {
+        Checkpoint good = refill.attempt(repairIndex, leader());
+        if (good == null || good.position().index() > log.division().getInfo().getLastAppliedIndex()) {
+            return RETRY_MS;
+        }
+        if (machine.repairFrom(good)) {
+            LOG.info("The damage is repaired.");
+            refill.discard();
+            damaged = false;
+        } else {
+            // The damage is in events that only a later checkpoint holds.
+            repairIndex = good.position().index() + 1;
+        }
+        return IDLE_MS;
+    }
+
+    private @Nullable String leader() {
+        RaftPeerId leader = log.division().getInfo().getLeaderId();
+        return leader == null ? null : leader.toString();
+    }
+
+    /** How far the copy has come, or null if the leader's log is enough. */
+    @Nullable
+    String obstacle() {
+        if (isBehind()) {
+            return "it is " + refill.progress();
+        }
+        return machine.getLifeCycleState().isPausingOrPaused() ? "it is loading the history that it has copied" : null;
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException stop) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

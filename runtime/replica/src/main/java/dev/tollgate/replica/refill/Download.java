@@ -1,0 +1,138 @@
+package dev.tollgate.replica.refill;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.tollgate.replica.refill.Protocol.Listing;
+import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Checksum;
+import dev.tollgate.replica.store.Folders;
+import dev.tollgate.replica.store.Manifest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that have been copied so far. Each is named by its content, so they outlast a cut, a restart, and the
+ * source's move to a later checkpoint.
+ */
+final class Download {
+    private final Path folder;
+    private final Set<Path> verified = new HashSet<>();
+    private final Set<Path> damagedAtSource = new HashSet<>();
+
+    Download(Path folder) {
+        this.folder = folder;
+    }
+
+    private Path part(String name, Checksum checksum) throws IOException {
+        return Checkpoint.file(folder, checksum.crc32c() + "-" + checksum.bytes() + "-" + name);
+    }
+
+    private Set<Path> parts(Manifest manifest) throws IOException {
+        Set<Path> parts = new HashSet<>();
+        for (Map.Entry<String, Checksum> file : manifest.files().entrySet()) {
+            parts.add(part(file.getKey(), file.getValue()));
+        }
+        return parts;
+    }
+
+    long bytesHeld() throws IOException {
+        return size(Folders.list(folder).stream().filter(Files::isRegularFile).collect(Collectors.toSet()));
+    }
+
+    long bytesHeld(Manifest manifest) throws IOException {
+        return size(parts(manifest));
+    }
+
+    private static long size(Set<Path> files) {
+        return files.stream().mapToLong(file -> file.toFile().length()).sum();
+    }
+
+    boolean isKnownDamaged(Manifest manifest) throws IOException {
+        return parts(manifest).stream().anyMatch(damagedAtSource::contains);
+    }
+
+    /** What looked like a source's damage may have been the network's, or this disk's. */
+    void forgetDamage() {
+        damagedAtSource.clear();
+    }
+
+    /** Drops what the manifest does not name, and takes the tables that this replica has already. */
+    void aimAt(Manifest manifest, @Nullable Checkpoint own) throws IOException {
+        Set<Path> wanted = parts(manifest);
+        for (Path file : Folders.list(Files.createDirectories(folder))) {
+            if (!wanted.contains(file)) {
+                Folders.delete(file);
+            }
+        }
+        verified.retainAll(wanted);
+        if (own != null) {
+            for (Map.Entry<String, Checksum> file : own.manifest().files().entrySet()) {
+                Path part = part(file.getKey(), file.getValue());
+                Path mine = own.folder().resolve(file.getKey());
+                if (wanted.contains(part) && !Files.exists(part)) {
+                    linkIfWhole(part, mine, file.getValue());
+                }
+            }
+        }
+    }
+
+    /** A short file would be appended to, through the link. */
+    private static void linkIfWhole(Path part, Path mine, Checksum checksum) throws IOException {
+        try {
+            if (Files.size(mine) == checksum.bytes()) {
+                Files.createLink(part, mine);
+            }
+        } catch (NoSuchFileException dropped) {
+            // It is copied like any other.
+        }
+    }
+
+    /** Copies what is missing, and returns the whole checkpoint, checked and synced. */
+    Checkpoint finish(Source source, IntConsumer progress) throws IOException, InterruptedException {
+        Listing listing = source.listing();
+        Path whole = Files.createDirectories(folder.resolve(Checkpoint.folderName(listing.position())));
+        for (Map.Entry<String, Checksum> file : listing.manifest().files().entrySet()) {
+            Path part = part(file.getKey(), file.getValue());
+            while (!verified.contains(part)) {
+                copy(source, file.getKey(), file.getValue(), progress);
+            }
+            Files.createLink(Checkpoint.file(whole, file.getKey()), part);
+        }
+        listing.manifest().write(whole);
+        return Checkpoint.at(whole);
+    }
+
+    private void copy(Source source, String name, Checksum checksum, IntConsumer progress)
+            throws IOException, InterruptedException {
+        Path part = part(name, checksum);
+        long held = part.toFile().length();
+        try (OutputStream out = Files.newOutputStream(part, CREATE, APPEND)) {
+            source.copy(name, held, checksum.bytes(), out, progress);
+        }
+        if (Checksum.of(part).equals(checksum)) {
+            Folders.sync(part);
+            verified.add(part);
+            return;
+        }
+        Files.delete(part);
+        if (held == 0) {
+            damagedAtSource.add(part);
+            throw new Source.FailedException(source.name() + "'s copy of " + name + " is damaged");
+        }
+    }
+
+    void delete() throws IOException {
+        verified.clear();
+        Folders.delete(folder);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tollgate.replica.refill;
+
+import dev.tollgate.formats.Binary;
+import dev.tollgate.replica.store.Manifest;
+import dev.tollgate.replica.store.Position;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+
+/** The two calls by which a replica reads another's checkpoint. They share Raft's port, and so its security. */
+final class Protocol {
+    static final String SERVICE = "tollgate.Checkpoints";
+    static final int PIECE_BYTES = 1 << 18;
+
+    static final MethodDescriptor<Listing.Request, Listing> LIST = call("List", Listing.Request.class, Listing.class);
+    static final MethodDescriptor<Piece.Request, Piece> READ = call("Read", Piece.Request.class, Piece.class);
+
+    /** A replica's latest checkpoint. */
+    record Listing(Position position, Manifest manifest) {
+        /** The group keeps a wrong address from leading to another cell's data. */
+        record Request(String group) {}
+    }
+
+    /** {@link #PIECE_BYTES} of a file, or the rest of it. */
+    record Piece(byte[] bytes) {
+        record Request(Position position, String file, long offset) {}
+    }
+
+    private Protocol() {}
+
+    private static <Q, A> MethodDescriptor<Q, A> call(String name, Class<Q> request, Class<A> answer) {
+        return MethodDescriptor.newBuilder(new Smile<>(request), new Smile<>(answer))
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+                .build();
+    }
+
+    private record Smile<T>(Class<T> type) implements MethodDescriptor.Marshaller<T> {
+        @Override
+        public InputStream stream(T value) {
+            return new ByteArrayInputStream(Binary.encode(value));
+        }
+
+        @Override
+        public T parse(InputStream stream) {
+            try {
+                return Binary.decode(stream.readAllBytes(), type);
+            } catch (IOException fault) {
+                throw new UncheckedIOException(fault);
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Copies a checkpoint from another replica: for a follower that is behind the log, or whose files are damaged. */
+package dev.tollgate.replica.refill;

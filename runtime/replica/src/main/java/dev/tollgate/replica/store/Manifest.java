@@ -1,0 +1,58 @@
+package dev.tollgate.replica.store;
+
+import dev.tollgate.formats.Binary;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** The checksums of a checkpoint's files, by name. A table that has none can be checked only block by block. */
+public record Manifest(Map<String, Checksum> files) {
+    static final String FILE = "checksums.smile";
+    static final Manifest EMPTY = new Manifest(Map.of());
+
+    static Manifest read(Path folder) throws IOException {
+        Path file = folder.resolve(FILE);
+        if (!Files.exists(file)) {
+            return EMPTY;
+        }
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            return Binary.decode(in.readAllBytes(), Manifest.class);
+        }
+    }
+
+    public void write(Path folder) throws IOException {
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(FILE)))) {
+            out.write(Binary.encode(this));
+        }
+    }
+
+    /** That of the next checkpoint. A table keeps its first checksum, so that later damage is never blessed. */
+    Manifest next(Path folder) throws IOException {
+        Map<String, Checksum> next = new TreeMap<>();
+        for (Path file : Folders.list(folder)) {
+            String name = file.getFileName().toString();
+            if (Checkpoint.isTable(file) && files.containsKey(name)) {
+                next.put(name, files.get(name));
+            } else if (!Checkpoint.isTable(file) || EventTables.blocksAreIntact(file)) {
+                next.put(name, Checksum.of(file));
+            }
+        }
+        return new Manifest(next);
+    }
+
+    public void verify(Path file) throws IOException {
+        Checksum written = files.get(file.getFileName().toString());
+        if (written != null && !written.equals(Checksum.of(file))) {
+            throw new DamagedFileException(file, "its checksum has changed");
+        }
+        if (written == null && Checkpoint.isTable(file) && !EventTables.blocksAreIntact(file)) {
+            throw new DamagedFileException(file, "a block fails its checksum");
+        }
+    }
+}

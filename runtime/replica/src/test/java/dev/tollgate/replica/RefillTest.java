@@ -1,0 +1,125 @@
+package dev.tollgate.replica;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.model.Decision;
+import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.store.Backup;
+import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DataFolder;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Damage in one replica's files never reaches a copy, and is mended from the others. */
+class RefillTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aFollowerIsRefilledOverTlsFromTheReplicaWhoseFilesAreWhole() throws Exception {
+        Certificates authority = new Certificates(root.resolve("authority"));
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)) {
+            for (int replica = 0; replica < 3; replica++) {
+                cell.security.put(replica, authority.issue(root.resolve("tls" + replica), authority));
+            }
+            List<Decision> decisions = cell.startAll().admit("q", 200);
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            int follower = (leader + 1) % 3;
+            cell.stop(follower);
+            cell.empty(follower);
+            flipBit(eventTable(cell.folder(leader)));
+            cell.start(follower);
+
+            TestCell.awaitTrue(() -> cell.get(follower).obstacle() == null);
+            TestCell.awaitTrue(() -> cell.get(follower).events(0, 1000).size() == 201);
+            TestCell.awaitTrue(() -> isWhole(cell.folder(follower)) && isWhole(cell.folder(leader)));
+            TestCell.awaitTrue(() -> !Files.exists(cell.folder(follower).resolve("incoming")));
+            cell.assertKeeps(decisions);
+        }
+    }
+
+    @Test
+    void theScrubMendsALeaderWhileItGoesOnDeciding() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            List<Decision> decisions = cell.admit("q", 200);
+            int leader = cell.leader();
+            flipBit(eventTable(cell.folder(leader)));
+            assertThat(isWhole(cell.folder(leader))).isFalse();
+            List<Decision> during = cell.admit("during", 100);
+
+            TestCell.awaitTrue(() -> isWhole(cell.folder(leader)));
+            assertThat(cell.get(leader).stopped()).isNotDone();
+            cell.awaitAgreement();
+            cell.assertKeeps(decisions);
+            cell.assertKeeps(during);
+        }
+    }
+
+    @Test
+    void aBackupOfADamagedFileFailsAndLeavesNothing() throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, new Tuning(40_000, 100, Duration.ofHours(1), 16_000), 0).startAll()) {
+            cell.admit("q", 200);
+            cell.awaitAgreement();
+        }
+        DataFolder data = DataFolder.existing(root.resolve("r0"));
+        Path segment;
+        try (var files = Files.list(data.log())) {
+            segment = files.filter(file -> file.toString().matches(".*/log_0-\\d+"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        Path backups = Files.createDirectory(root.resolve("backups"));
+        for (Path file : List.of(eventTable(data.root()), segment)) {
+            flipBit(file);
+            assertThatThrownBy(() -> Backup.take(data, backups.resolve("copy")))
+                    .hasMessageContainingAll(file.getFileName().toString(), "damaged");
+            assertThat(backups).isEmptyDirectory();
+            flipBit(file);
+        }
+        Backup.take(data, backups.resolve("copy"));
+    }
+
+    private static boolean isWhole(Path folder) {
+        try {
+            latest(folder).verify();
+            return true;
+        } catch (IOException damagedOrMoving) {
+            return false;
+        }
+    }
+
+    private static Checkpoint latest(Path folder) throws IOException {
+        return new Checkpoints(DataFolder.existing(folder)).latest();
+    }
+
+    /** The oldest table of events, which no compaction rewrites. */
+    private static Path eventTable(Path folder) throws IOException {
+        for (Path file : latest(folder).files()) {
+            if (file.toString().endsWith(".sst")
+                    && new String(Files.readAllBytes(file), ISO_8859_1).contains("events")) {
+                return file;
+            }
+        }
+        throw new AssertionError("There is no table of events in " + folder);
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(100);
+            int old = bytes.read();
+            bytes.seek(100);
+            bytes.write(old ^ 4);
+        }
+    }
+}
