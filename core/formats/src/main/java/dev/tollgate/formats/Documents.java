@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Files that people write, such as topologies and queries: JSON if the name ends in .json, and otherwise YAML. */
@@ -23,9 +22,9 @@ public final class Documents {
 
     /** Throws an {@link InvalidInputException} that names the file and the field. */
     public static <T> T read(Path file, Class<T> type) throws IOException {
-        ObjectReader reader = file.toString().endsWith(".json") ? TYPED_JSON : Yaml.READER;
+        boolean json = file.toString().toLowerCase(Locale.ROOT).endsWith(".json");
         try {
-            return readAsTyped(reader, Files.readAllBytes(file), type);
+            return readAsTyped(json, Files.readAllBytes(file), type);
         } catch (InvalidInputException fault) {
             throw new InvalidInputException(fault.field(), fault.problem() + " (in " + file + ")");
         }
@@ -33,8 +32,7 @@ public final class Documents {
 
     /** For a document that comes with no name: JSON if it begins with a brace or its comment, and otherwise YAML. */
     public static <T> T parse(byte[] document, Class<T> type) {
-        boolean json = JSON_START.matcher(new String(document, UTF_8)).lookingAt();
-        return readAsTyped(json ? TYPED_JSON : Yaml.READER, document, type);
+        return readAsTyped(JSON_START.matcher(new String(document, UTF_8)).lookingAt(), document, type);
     }
 
     /** Writes indented JSON. */
@@ -43,23 +41,15 @@ public final class Documents {
     }
 
     /** A sound document is never cleaned, since its texts may hold such characters on purpose. */
-    private static <T> T readAsTyped(ObjectReader reader, byte[] document, Class<T> type) {
+    private static <T> T readAsTyped(boolean json, byte[] document, Class<T> type) {
         try {
-            return Json.read(reader, document, type);
+            return Json.read(TYPED_JSON, json ? document : Yaml.toJson(document), type);
         } catch (InvalidInputException fault) {
             byte[] cleaned = Pasted.cleaned(document);
             if (cleaned == null) {
                 throw fault;
             }
-            return Json.read(reader, cleaned, type);
+            return Json.read(TYPED_JSON, json ? cleaned : Yaml.toJson(cleaned), type);
         }
-    }
-
-    /** Loaded only by processes that read YAML. */
-    private static final class Yaml {
-        // The plain parser would read an alias as the text of its own name.
-        static final ObjectReader READER = Mappers.strict(YAMLMapper.builder(new YAMLAnchorReplayingFactory()))
-                .build()
-                .reader();
     }
 }

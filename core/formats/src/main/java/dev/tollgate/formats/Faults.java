@@ -85,13 +85,6 @@ final class Faults {
     }
 
     private static String syntax(JsonProcessingException fault) {
-        for (Throwable cause = fault; cause != null; cause = cause.getCause()) {
-            if (cause instanceof MarkedYAMLException yaml && yaml.getProblemMark() != null) {
-                Mark at = yaml.getProblemMark(); // Jackson's own location is that of the last good token.
-                return "cannot be read at line " + (at.getLine() + 1) + ", column " + (at.getColumn() + 1) + ": "
-                        + yaml.getProblem();
-            }
-        }
         JsonLocation at = fault.getLocation();
         String where =
                 at == null || at.getLineNr() < 1 ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();

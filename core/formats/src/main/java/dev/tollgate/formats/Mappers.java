@@ -50,7 +50,7 @@ final class Mappers {
     /** For what people write: anything doubtful is an error. */
     static <M extends ObjectMapper, B extends MapperBuilder<M, B>> B strict(B builder) {
         return common(builder)
-                .addModule(new SimpleModule("whole numbers").addDeserializer(Integer.class, new WholeNumbers()))
+                .addModule(Scalars.module())
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .enable(
                         DeserializationFeature.FAIL_ON_TRAILING_TOKENS,

@@ -170,6 +170,14 @@ class ApiTest {
     }
 
     @Test
+    void anOutsizedYamlValueIsRefusedUnread() {
+        Reply refused = fra.put("/v1/topology", "sites: " + "x".repeat(15 << 20));
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(refused.at("/detail")).contains("over 16384 characters");
+        assertThat(fra.get("/health").status()).isEqualTo(200);
+    }
+
+    @Test
     void onlyALeaderExportsItsCellsMetrics() {
         fra.batch(op("submit", "counted"), op("cancel", "counted"));
         String agent = fra.get("/metrics").text();

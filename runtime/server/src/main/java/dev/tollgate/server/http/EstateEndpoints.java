@@ -1,5 +1,9 @@
 package dev.tollgate.server.http;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
@@ -18,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reading the estate's capacity, history and topology, and changing it. */
 final class EstateEndpoints {
+    /** A large topology takes seconds and much memory to read, so they take turns, away from the event loops. */
+    private static final Executor PARSER =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("topology-parser", true));
+
     private final Cluster cluster;
 
     EstateEndpoints(Cluster cluster) {
@@ -65,12 +73,12 @@ final class EstateEndpoints {
     }
 
     private void amend(Exchange exchange) {
-        Topology edited = Documents.parse(exchange.body(), Topology.class);
         long base = exchange.count("base_version", -1);
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
-                cluster.askFirstCell(new Request.Sync(), "", deadline)
-                        .thenCompose(before -> amend(before, edited, base, deadline)),
+                CompletableFuture.supplyAsync(() -> Documents.parse(exchange.body(), Topology.class), PARSER)
+                        .thenCompose(edited -> cluster.askFirstCell(new Request.Sync(), "", deadline)
+                                .thenComposeAsync(before -> amend(before, edited, base, deadline), PARSER)),
                 response -> response);
     }
 
