@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Scalars<T> extends StdScalarDeserializer<T> {
     private static final long serialVersionUID = 1;
     private static final int LONGEST = 100;
-    private static final Pattern DECIMAL =
-            Pattern.compile("[+-]?(\\d+(_\\d+)*(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d{1,3})?");
+    private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d+(_\\d+)*(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d{1,3})?");
 
     private final transient JsonDeserializer<?> usual;
     private final transient Function<String, @Nullable T> fromText;

@@ -163,7 +163,9 @@ final class Yaml {
         List<Map<String, String>> merges = new ArrayList<>();
         while (events.getEvent() instanceof NodeEvent key) {
             String name = key(key, depth);
-            boolean merge = key instanceof ScalarEvent scalar && scalar.isPlain() && scalar.getValue().equals(MERGE);
+            boolean merge = key instanceof ScalarEvent scalar
+                    && scalar.isPlain()
+                    && scalar.getValue().equals(MERGE);
             Value value = value((NodeEvent) events.getEvent(), depth + 1, merge);
             if (merge && value.fields() != null) {
                 merges.add(value.fields());
@@ -185,7 +187,9 @@ final class Yaml {
         if (json.startsWith("{") || json.startsWith("[")) {
             throw fault(key.getStartMark(), "a field's name must be text. Look for a stray bracket or brace.");
         }
-        return key instanceof ScalarEvent scalar ? quoted(scalar.getValue()) : json.startsWith("\"") ? json : quoted(json);
+        return key instanceof ScalarEvent scalar
+                ? quoted(scalar.getValue())
+                : json.startsWith("\"") ? json : quoted(json);
     }
 
     /** Halves of surrogate pairs are escaped, so that they reach the checks of the model as they are. */
@@ -206,12 +210,14 @@ final class Yaml {
     }
 
     private InvalidInputException faultAhead(String problem) {
-        return new InvalidInputException("", "cannot be read at or after line " + (text.getLine() + 1) + ": " + problem);
+        return new InvalidInputException(
+                "", "cannot be read at or after line " + (text.getLine() + 1) + ": " + problem);
     }
 
     private static InvalidInputException fault(Mark at, String problem) {
         return new InvalidInputException(
-                "", "cannot be read at line " + (at.getLine() + 1) + ", column " + (at.getColumn() + 1) + ": " + problem);
+                "",
+                "cannot be read at line " + (at.getLine() + 1) + ", column " + (at.getColumn() + 1) + ": " + problem);
     }
 
     /** Stops the scanner when it has looked too far ahead of what it has taken. */

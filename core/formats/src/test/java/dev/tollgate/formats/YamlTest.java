@@ -35,8 +35,38 @@ class YamlTest {
               - {a: fra, b: ams, gbps: 40, usd_per_gb: 0.02, rtt_ms: 8}
             """;
     private static final List<String> SPLINTERS = List.of(
-            "", " ", "\n", "\t", "&big ", "*big", "<<: ", "[", "]", "{", "}", ",", ": ", "- ", "? ", "|", ">", "'", "\"",
-            "#", "---\n", "...\n", "!!", "!x ", "%TAG ", "\"\\U99999999\"", "\"\\ud800\"", "0", "e999", "~", "\0", "😀");
+            "",
+            " ",
+            "\n",
+            "\t",
+            "&big ",
+            "*big",
+            "<<: ",
+            "[",
+            "]",
+            "{",
+            "}",
+            ",",
+            ": ",
+            "- ",
+            "? ",
+            "|",
+            ">",
+            "'",
+            "\"",
+            "#",
+            "---\n",
+            "...\n",
+            "!!",
+            "!x ",
+            "%TAG ",
+            "\"\\U99999999\"",
+            "\"\\ud800\"",
+            "0",
+            "e999",
+            "~",
+            "\0",
+            "😀");
 
     @Test
     void numbersAreDecimalOrRefused() {
@@ -50,7 +80,9 @@ class YamlTest {
             assertThatThrownBy(() -> parse("{\"gb\": \"" + doubtful + "\"}", Input.class))
                     .hasMessage("gb: has the wrong form. Give a number.");
         }
-        assertThat(parse("sites: [a]\ncores: 1\ngb: 1\nsplittable: No", Input.class).splittable()).isFalse();
+        assertThat(parse("sites: [a]\ncores: 1\ngb: 1\nsplittable: No", Input.class)
+                        .splittable())
+                .isFalse();
     }
 
     @Test
@@ -73,11 +105,16 @@ class YamlTest {
     @Test
     void whatWouldBeDroppedUnsaidIsRefused() {
         Map.of(
-                        ESTATE + "links: []", "line 8, column 1: the field \"links\" is given twice",
-                        ESTATE + "---\nsites: []", "line 9, column 1: a second document",
-                        ESTATE.replace("eu", "!env REGION"), "the tag !env",
-                        ESTATE.replace("*big", "*huge"), "the anchor &huge",
-                        ESTATE.replace("*big", "big"), "<< takes a mapping")
+                        ESTATE + "links: []",
+                        "line 8, column 1: the field \"links\" is given twice",
+                        ESTATE + "---\nsites: []",
+                        "line 9, column 1: a second document",
+                        ESTATE.replace("eu", "!env REGION"),
+                        "the tag !env",
+                        ESTATE.replace("*big", "*huge"),
+                        "the anchor &huge",
+                        ESTATE.replace("*big", "big"),
+                        "<< takes a mapping")
                 .forEach((yaml, problem) ->
                         assertThatThrownBy(() -> parse(yaml, Topology.class)).hasMessageContaining(problem));
         assertThat(parse("---\n" + ESTATE + "---\n", Topology.class)).isEqualTo(parse(ESTATE, Topology.class));
@@ -101,14 +138,22 @@ class YamlTest {
             bomb.append("a%d: &a%d [*a%d, *a%d, *a%d]\n".formatted(level, level, level - 1, level - 1, level - 1));
         }
         Map.of(
-                        "sites: " + word, "characters",
-                        "sites: '" + word + "'", "characters",
-                        "sites: |\n  " + word, "characters",
-                        "#" + word, "characters",
-                        "sites: a" + word.replace('x', ' ') + "b", "characters",
-                        "sites: " + word.replace("xx", "x "), "characters",
-                        "sites: " + word.replace('x', '['), "nested",
-                        bomb.toString(), "aliases")
+                        "sites: " + word,
+                        "characters",
+                        "sites: '" + word + "'",
+                        "characters",
+                        "sites: |\n  " + word,
+                        "characters",
+                        "#" + word,
+                        "characters",
+                        "sites: a" + word.replace('x', ' ') + "b",
+                        "characters",
+                        "sites: " + word.replace("xx", "x "),
+                        "characters",
+                        "sites: " + word.replace('x', '['),
+                        "nested",
+                        bomb.toString(),
+                        "aliases")
                 .forEach((yaml, problem) ->
                         assertThatThrownBy(() -> parse(yaml, Topology.class)).hasMessageContaining(problem));
     }

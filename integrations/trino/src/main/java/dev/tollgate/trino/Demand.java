@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 record Demand(RouterConfig config, Catalog catalog) {
     /** {@code sites} are those whose clusters can take it. */
     Query query(String id, Statement statement, List<String> sites) {
-        SortedMap<String, Catalog.Table> tables = statement.touchesOnlyMetadata() ? new TreeMap<>() : tables(statement);
+        SortedMap<String, Double> tables = statement.touchesOnlyMetadata() ? new TreeMap<>() : tables(statement);
         List<String> able = tables.isEmpty() ? servingMetadata(statement, sites) : sites;
         return new Query(
                 id,
@@ -42,10 +42,7 @@ record Demand(RouterConfig config, Catalog catalog) {
                 .toList();
         List<String> able = new ArrayList<>(sites);
         for (String name : named) {
-            Catalog.Table entry = catalog.find(name);
-            if (entry != null && entry.allowedSites() != null) {
-                able.retainAll(entry.allowedSites());
-            }
+            catalog.entries(name).forEach(shard -> able.removeIf(site -> !shard.allows(site)));
         }
         if (able.isEmpty()) {
             throw new Refusal("Of the clusters at " + sites + ", none is in the allowed_sites of "
@@ -54,35 +51,34 @@ record Demand(RouterConfig config, Catalog catalog) {
         return able;
     }
 
-    private SortedMap<String, Catalog.Table> tables(Statement statement) {
+    private SortedMap<String, Double> tables(Statement statement) {
         OmittedTables omitted = new OmittedTables(statement);
-        SortedMap<String, Catalog.Table> tables = new TreeMap<>();
+        SortedMap<String, Double> tables = new TreeMap<>();
         Stream.of(
                         statement.tables().stream(),
                         omitted.certain.stream(),
-                        omitted.possible.stream().filter(table -> catalog.find(table) != null))
+                        omitted.possible.stream().filter(catalog::covers))
                 .flatMap(names -> names)
                 .filter(table -> !Catalog.isMetadata(table))
-                .forEach(table -> tables.put(Catalog.normal(table), entry(table)));
+                .forEach(table -> tables.put(Catalog.normal(table), gb(table)));
         return tables;
     }
 
-    private Catalog.Table entry(String table) {
-        Catalog.Table entry = catalog.find(table);
-        if (entry == null) {
+    private double gb(String table) {
+        if (!catalog.covers(table)) {
             throw new Refusal("Tollgate's catalog does not say where " + table
                     + " is kept. Check the name, or ask the platform team to add it.");
         }
-        return entry;
+        return catalog.gb(table);
     }
 
-    private List<Input> inputs(SortedMap<String, Catalog.Table> tables) {
-        double gb = tables.values().stream().mapToDouble(Catalog.Table::gb).sum();
+    private List<Input> inputs(SortedMap<String, Double> tables) {
+        double gb = tables.values().stream().mapToDouble(Double::doubleValue).sum();
         double cores = Math.min(config.maxCores(), Math.max(config.minCores(), gb * config.coresPerGb()));
         List<Input> inputs = new ArrayList<>();
-        tables.forEach((name, table) -> {
-            double share = gb == 0 ? 1.0 / tables.size() : table.gb() / gb;
-            inputs.add(table.input(name, table.gb(), share * cores, 0));
+        tables.forEach((name, tableGb) -> {
+            double share = gb == 0 ? 1.0 / tables.size() : tableGb / gb;
+            inputs.addAll(catalog.inputs(name, null, tableGb, share * cores, 0));
         });
         return inputs;
     }

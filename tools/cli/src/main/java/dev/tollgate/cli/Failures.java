@@ -47,6 +47,14 @@ final class Failures {
         throw thrown;
     }
 
+    static int ofMemory(OutOfMemoryError full) {
+        long heapMb = Runtime.getRuntime().maxMemory() >> 20;
+        System.err.printf(
+                "tollgate: out of memory (%s), with a heap of %d MB. Set TOLLGATE_JAVA_OPTIONS=-Xmx%dm, or more.%n",
+                full.getMessage(), heapMb, 2 * heapMb);
+        return ExitCode.SOFTWARE;
+    }
+
     private static Throwable unwrap(Throwable fault) {
         boolean wrapper = fault instanceof UncheckedIOException
                 || fault instanceof CompletionException

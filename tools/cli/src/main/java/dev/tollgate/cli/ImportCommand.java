@@ -3,21 +3,25 @@ package dev.tollgate.cli;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.QueryMaker;
 import dev.tollgate.analysis.querylog.Spelling;
+import dev.tollgate.analysis.querylog.Teams;
 import dev.tollgate.analysis.querylog.TraceImport;
 import dev.tollgate.formats.Documents;
-import dev.tollgate.formats.Json;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
-import dev.tollgate.model.TraceLine;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "import", description = "Turns a query log into a trace for replay. See docs/import.md.")
 final class ImportCommand implements Callable<Integer> {
     private static final int FAULTS_SHOWN = 20;
+    private static final long MOST_MEMORY_BYTES = 256 << 20;
 
     @Parameters(arity = "1..*", paramLabel = "LOG", description = "Trino's events, or CSV (.csv, .tsv or .txt).")
     List<Path> logs = new ArrayList<>();
@@ -39,6 +44,10 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--topology", paramLabel = "FILE", description = "Checks the sites' names against this estate.")
     @Nullable
     Path topology;
+
+    @Option(names = "--teams", paramLabel = "FILE", description = "Each user's team, which becomes the tenant.")
+    @Nullable
+    Path teams;
 
     @Option(names = "--result-site", paramLabel = "SITE", description = "Where outputs go, if the log does not say.")
     @Nullable
@@ -75,41 +84,79 @@ final class ImportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         OutputFiles.checkApart("--out", out, logs);
-        OutputFiles.checkApart("--out", out, topology == null ? List.of(catalog) : List.of(catalog, topology));
+        OutputFiles.checkApart(
+                "--out",
+                out,
+                Stream.of(catalog, topology, teams).filter(Objects::nonNull).toList());
         Spelling spelling = new Spelling(encoding, decimal, dateOrder, zone);
-        TraceImport all = new TraceImport(
-                new QueryMaker(CatalogFile.read(catalog, spelling), resultSite, !split, maxWaitS),
-                topology == null ? null : Estate.of(Documents.read(topology, Topology.class)));
-        for (Path log : logs) {
-            all.read(log, spelling);
+        QueryMaker maker = new QueryMaker(
+                CatalogFile.read(catalog, spelling),
+                teams == null ? Teams.NONE : Teams.read(teams, spelling),
+                resultSite,
+                !split,
+                maxWaitS);
+        Estate estate = topology == null ? null : Estate.of(Documents.read(topology, Topology.class));
+        Messages messages = new Messages();
+        long memoryBytes = Math.min(MOST_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4);
+        try (TraceImport all = new TraceImport(maker, estate, messages, scratch(), memoryBytes)) {
+            for (Path log : logs) {
+                all.read(log, spelling);
+            }
+            TraceImport.Size size = all.finish();
+            messages.checkFaults();
+            all.leftOut().forEach((reason, rows) -> System.err.printf("Left out, %s: %,d%n", reason, rows));
+            if (size.queries() == 0) {
+                throw new InvalidInputException("", "The log has no query that read a table, so nothing was written.");
+            }
+            try (OutputStream trace = new BufferedOutputStream(Files.newOutputStream(out))) {
+                all.writeTo(trace);
+            }
+            System.err.printf("Wrote %,d queries over %,.0f s to %s%n", size.queries(), size.spanS(), out);
         }
-        reportFaults(all.faults());
-        all.leftOut().forEach((reason, rows) -> System.err.printf("Left out, %s: %,d%n", reason, rows));
-        List<TraceLine> trace = all.trace();
-        if (trace.isEmpty()) {
-            throw new InvalidInputException("", "The log has no query that read a table, so nothing was written.");
-        }
-        Files.write(out, trace.stream().map(Json::text).toList());
-        System.err.printf(
-                "Wrote %,d queries over %,.0f s to %s%n",
-                trace.size(), trace.get(trace.size() - 1).atS(), out);
         return 0;
     }
 
-    private void reportFaults(List<String> faults) {
-        faults.stream()
-                .limit(skipBadRows ? faults.size() : FAULTS_SHOWN)
-                .map(Terminal::safe)
-                .forEach(System.err::println);
-        if (faults.isEmpty()) {
-            return;
+    /** Beside the trace, where there is room for it. The temporary folder is often in memory. */
+    private Path scratch() {
+        Path folder = out.toAbsolutePath().getParent();
+        return folder != null && (Files.notExists(out) || Files.isRegularFile(out, LinkOption.NOFOLLOW_LINKS))
+                ? folder
+                : Path.of(System.getProperty("java.io.tmpdir"));
+    }
+
+    private final class Messages implements TraceImport.Listener {
+        private final Progress progress = new Progress();
+        private long faults;
+
+        @Override
+        public void fault(String text) {
+            if (++faults <= FAULTS_SHOWN || skipBadRows) {
+                note(text);
+            }
         }
-        if (!skipBadRows) {
-            throw new InvalidInputException(
-                    "",
-                    "Rows that cannot be read: " + faults.size()
-                            + ". Nothing was written. Correct them, or give --skip-bad-rows.");
+
+        @Override
+        public void note(String text) {
+            System.err.println(Terminal.safe(text));
         }
-        System.err.printf("Left out, cannot be read: %,d%n", faults.size());
+
+        @Override
+        public void progress(long rows) {
+            if (progress.isDue()) {
+                System.err.printf("%,d rows read%n", rows);
+            }
+        }
+
+        void checkFaults() {
+            if (faults > 0 && !skipBadRows) {
+                throw new InvalidInputException(
+                        "",
+                        "Rows that cannot be read: " + faults
+                                + ". Nothing was written. Correct them, or give --skip-bad-rows.");
+            }
+            if (faults > 0) {
+                System.err.printf("Left out, cannot be read: %,d%n", faults);
+            }
+        }
     }
 }

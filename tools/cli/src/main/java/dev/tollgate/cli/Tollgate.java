@@ -46,10 +46,14 @@ public final class Tollgate {
 
     public static void main(String[] args) {
         Lifetime.followParent();
-        System.exit(
-                args.length == 0
-                        ? commandLine().execute("--help")
-                        : commandLineFor(args[0]).execute(args));
+        try {
+            System.exit(
+                    args.length == 0
+                            ? commandLine().execute("--help")
+                            : commandLineFor(args[0]).execute(args));
+        } catch (OutOfMemoryError full) {
+            System.exit(Failures.ofMemory(full));
+        }
     }
 
     static CommandLine commandLine() {

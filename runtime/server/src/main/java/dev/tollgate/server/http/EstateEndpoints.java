@@ -1,9 +1,5 @@
 package dev.tollgate.server.http;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import io.netty.util.concurrent.DefaultThreadFactory;
-
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
@@ -16,8 +12,11 @@ import dev.tollgate.model.TopologyView;
 import dev.tollgate.server.routing.Cluster;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Reading the estate's capacity, history and topology, and changing it. */

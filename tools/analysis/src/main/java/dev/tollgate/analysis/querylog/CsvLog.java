@@ -1,9 +1,9 @@
 package dev.tollgate.analysis.querylog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.analysis.querylog.Sheet.Column;
 import dev.tollgate.analysis.querylog.Sheet.Row;
-import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.model.Query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,76 +13,108 @@ import org.jspecify.annotations.Nullable;
 
 /** A query log with one row for each query. */
 final class CsvLog {
-    private static final Column ID = Column.of("id", "query_id");
-    private static final Column START = Column.of("start", "start_time", "create_time");
+    private static final Column ID = Column.of("id", "query_id", "job_id");
+    private static final Column START = Column.of("start", "start_time", "create_time", "creation_time");
     private static final Column END = Column.of("end", "end_time");
     private static final Column DURATION = Column.of("duration_s", "duration_seconds");
+    private static final Column DURATION_MS = Column.of("duration_ms");
     private static final Column CPU = Column.of("cpu_s", "cpu_seconds", "core_s");
+    private static final Column CPU_MS = Column.of("cpu_ms", "cpu_time_ms", "total_slot_ms");
     private static final Column TABLES = Column.of("tables", "table");
+    private static final Column DAYS = Column.of("days");
     private static final Column GB = Column.of("gb", "input_gb");
+    private static final Column BYTES =
+            Column.of("bytes", "bytes_scanned", "input_bytes", "physical_input_bytes", "total_bytes_processed");
     private static final Column OUTPUT = Column.of("output_gb");
-    private static final Column TENANT = Column.of("tenant");
-    private static final Column USER = Column.of("user");
+    private static final Column OUTPUT_BYTES = Column.of("output_bytes", "bytes_written_to_result");
+    private static final Column TENANT = Column.of("tenant", "team");
+    private static final Column USER = Column.of("user", "user_name", "user_email");
     private static final Column SITE = Column.of("site", "result_site");
     private static final Column VALUE = Column.of("value");
+    private static final List<Column> NUMBERS =
+            List.of(DURATION, DURATION_MS, CPU, CPU_MS, GB, BYTES, OUTPUT, OUTPUT_BYTES, VALUE);
 
     private final Sheet sheet;
     private final Numbers numbers;
     private final Times times;
     private final String fileKey;
 
-    private CsvLog(Sheet sheet, Spelling spelling, int fileNumber) {
+    private CsvLog(Sheet sheet, Spelling spelling, int fileNumber) throws IOException {
         this.sheet = sheet;
-        numbers = sheet.numbers(spelling, DURATION, CPU, GB, OUTPUT, VALUE);
-        times = new Times(sheet.cells(START, END), spelling);
+        numbers = new Numbers(spelling.decimal(), sheet.hasCommasBetweenCells());
+        times = new Times(spelling);
         fileKey = "file" + fileNumber;
+        List<Column> numeric = NUMBERS.stream().filter(sheet::has).toList();
+        sheet.forEachRow(row -> {
+            numeric.forEach(column -> numbers.learn(sheet.optional(row, column)));
+            times.learn(sheet.optional(row, START));
+            times.learn(sheet.optional(row, END));
+        });
     }
 
     static void read(Path file, Spelling spelling, TraceImport trace, int fileNumber) throws IOException {
-        Sheet sheet = Sheet.read(
+        Sheet sheet = Sheet.open(
                 file,
                 spelling.encoding(),
-                List.of(START, CPU, TABLES),
-                List.of(ID, END, DURATION, GB, OUTPUT, TENANT, USER, SITE, VALUE));
-        if (!sheet.has(DURATION) && !sheet.has(END)) {
-            throw new InvalidInputException("", file + " has neither duration_s nor end in its header. Add one.");
+                List.of(List.of(START), List.of(DURATION, DURATION_MS, END), List.of(CPU, CPU_MS), List.of(TABLES)),
+                List.of(ID, DAYS, GB, BYTES, OUTPUT, OUTPUT_BYTES, TENANT, USER, SITE, VALUE));
+        if (!sheet.unused().isEmpty()) {
+            trace.note("Columns of " + file + " that are not used: " + String.join(", ", sheet.unused()));
         }
         CsvLog log = new CsvLog(sheet, spelling, fileNumber);
-        sheet.rows().forEach(row -> trace.add(file, row.line(), () -> log.query(row)));
+        sheet.forEachRow(row -> trace.add(file, row.line(), () -> log.query(row)));
     }
 
     private LoggedQuery query(Row row) {
         sheet.checkWidth(row);
-        Instant start = times.instant(START.name(), sheet.required(row, START));
-        String tenant = sheet.optional(row, sheet.has(TENANT) ? TENANT : USER);
-        String site = sheet.optional(row, SITE);
-        Double outputGb = number(row, OUTPUT);
-        Double value = number(row, VALUE);
+        Instant start = instant(row, START);
+        Integer days = days(row);
         return new LoggedQuery(
                 sheet.has(ID) ? sheet.required(row, ID) : fileKey + ".line" + row.line(),
                 start,
-                runsS(row, start),
-                numbers.seconds(CPU.name(), sheet.required(row, CPU)),
+                sheet.has(DURATION) || sheet.has(DURATION_MS)
+                        ? seconds(row, DURATION, DURATION_MS)
+                        : Duration.between(start, instant(row, END)).toMillis() / 1e3,
+                seconds(row, CPU, CPU_MS),
                 sheet.list(row, TABLES).stream()
-                        .map(table -> new LoggedQuery.Scan(table, null))
+                        .map(table -> new LoggedQuery.Scan(List.of(table), null, days))
                         .toList(),
-                number(row, GB),
-                outputGb == null ? 0 : outputGb,
-                tenant.isEmpty() ? Query.DEFAULT_TENANT : tenant,
-                site.isEmpty() ? null : site,
-                value == null ? 1 : value);
+                gb(row, GB, BYTES),
+                requireNonNullElse(gb(row, OUTPUT, OUTPUT_BYTES), 0.0),
+                text(row, TENANT),
+                text(row, USER),
+                text(row, SITE),
+                requireNonNullElse(number(row, VALUE), 1.0));
     }
 
-    private double runsS(Row row, Instant start) {
-        if (sheet.has(DURATION)) {
-            return numbers.seconds(DURATION.name(), sheet.required(row, DURATION));
-        }
-        Instant end = times.instant(END.name(), sheet.required(row, END));
-        return Duration.between(start, end).toMillis() / 1e3;
+    private Instant instant(Row row, Column column) {
+        return times.instant(sheet.title(column), sheet.required(row, column));
+    }
+
+    private double seconds(Row row, Column seconds, Column millis) {
+        return sheet.has(seconds)
+                ? numbers.seconds(sheet.title(seconds), sheet.required(row, seconds))
+                : numbers.number(sheet.title(millis), sheet.required(row, millis)) / 1e3;
+    }
+
+    private @Nullable Double gb(Row row, Column gb, Column bytes) {
+        Double amount = number(row, gb);
+        Double count = amount == null ? number(row, bytes) : null;
+        return count == null ? amount : Double.valueOf(count / 1e9);
+    }
+
+    private @Nullable Integer days(Row row) {
+        String text = text(row, DAYS);
+        return text == null ? null : numbers.whole(sheet.title(DAYS), text);
     }
 
     private @Nullable Double number(Row row, Column column) {
+        String text = text(row, column);
+        return text == null ? null : numbers.number(sheet.title(column), text);
+    }
+
+    private @Nullable String text(Row row, Column column) {
         String text = sheet.optional(row, column);
-        return text.isEmpty() ? null : numbers.number(column.name(), text);
+        return text.isEmpty() ? null : text;
     }
 }

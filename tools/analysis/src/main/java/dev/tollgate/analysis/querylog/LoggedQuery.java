@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query as a log tells of it, whatever the log's form.
+ * A query as a log tells of it, whatever the log's form. What the log does not give is null.
  *
  * @param gb what it read in all, for a log that does not say so by table
  * @param site where it was submitted and its output went
@@ -18,9 +18,17 @@ record LoggedQuery(
         List<Scan> scans,
         @Nullable Double gb,
         double outputGb,
-        String tenant,
+        @Nullable String tenant,
+        @Nullable String user,
         @Nullable String site,
         double value) {
-    /** The size is null if the log does not give it. */
-    record Scan(String table, @Nullable Double gb) {}
+    /**
+     * One read. It is of several tables if the engine left their join to a database.
+     *
+     * @param days how far back it reads
+     */
+    record Scan(
+            List<String> tables,
+            @Nullable Double gb,
+            @Nullable Integer days) {}
 }

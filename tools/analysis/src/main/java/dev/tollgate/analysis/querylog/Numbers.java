@@ -2,9 +2,9 @@ package dev.tollgate.analysis.querylog;
 
 import dev.tollgate.analysis.querylog.Spelling.Decimal;
 import dev.tollgate.model.InvalidInputException;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the numbers of one file, with a decimal point or comma, and with or without marks between the thousands. */
@@ -15,24 +15,31 @@ final class Numbers {
     private static final Pattern CLOCK = Pattern.compile("\\d{1,5}:[0-5]\\d:[0-5]\\d([.,]\\d+)?");
 
     private final @Nullable Decimal stated;
-    /** The one mark that the file's clear values use, if there is one. */
-    private final @Nullable Decimal learned;
+    private final boolean commasBetweenCells;
+    /** The marks that the file's clear values use. */
+    private final Set<Decimal> seen = EnumSet.noneOf(Decimal.class);
 
-    private final boolean pointByDefault;
-
-    /** No locale with a decimal comma puts commas between cells, so in such a file 1.234 is not in doubt. */
-    Numbers(Stream<String> cells, @Nullable Decimal stated, boolean commasBetweenCells) {
+    Numbers(@Nullable Decimal stated, boolean commasBetweenCells) {
         this.stated = stated;
-        List<Decimal> seen = cells.<Decimal>mapMulti((cell, marks) -> {
-                    boolean point = WITH_POINT.matcher(cell).matches();
-                    if (point != WITH_COMMA.matcher(cell).matches()) {
-                        marks.accept(point ? Decimal.POINT : Decimal.COMMA);
-                    }
-                })
-                .distinct()
-                .toList();
-        learned = seen.size() == 1 ? seen.get(0) : null;
-        pointByDefault = commasBetweenCells && seen.isEmpty();
+        this.commasBetweenCells = commasBetweenCells;
+    }
+
+    /** Every cell is learned from before any is read. */
+    void learn(String cell) {
+        if (cell.indexOf('.') >= 0 || cell.indexOf(',') >= 0) {
+            boolean point = WITH_POINT.matcher(cell).matches();
+            if (point != WITH_COMMA.matcher(cell).matches()) {
+                seen.add(point ? Decimal.POINT : Decimal.COMMA);
+            }
+        }
+    }
+
+    int whole(String column, String text) {
+        double number = number(column, text);
+        if (number != (int) number) {
+            throw new InvalidInputException(column, "is '" + text + "'. Give a whole number.");
+        }
+        return (int) number;
     }
 
     double number(String column, String text) {
@@ -60,10 +67,11 @@ final class Numbers {
     }
 
     private double settle(String column, String text, double byPoint, double byComma) {
-        if (learned != null) {
-            return learned == Decimal.POINT ? byPoint : byComma;
+        if (seen.size() == 1) {
+            return seen.contains(Decimal.POINT) ? byPoint : byComma;
         }
-        if (pointByDefault && text.contains(".")) {
+        // No locale with a decimal comma puts commas between cells, so in such a file 1.234 is not in doubt.
+        if (commasBetweenCells && seen.isEmpty() && text.contains(".")) {
             return byPoint;
         }
         throw new InvalidInputException(
@@ -81,7 +89,7 @@ final class Numbers {
     }
 
     private static Pattern form(String decimal, String thousands) {
-        String whole = "(\\d+|[1-9]\\d{0,2}(?<mark>[ '’" + thousands + "])\\d{3}(\\k<mark>\\d{3}){0,5})";
+        String whole = "(\\d{1,30}|[1-9]\\d{0,2}(?<mark>[ '’" + thousands + "])\\d{3}(\\k<mark>\\d{3}){0,5})";
         return Pattern.compile("\\+?(" + whole + "(" + decimal + "\\d*)?|" + decimal + "\\d+)([eE][+-]?\\d{1,2})?");
     }
 }

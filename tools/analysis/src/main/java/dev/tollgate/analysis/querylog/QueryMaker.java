@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.querylog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.InvalidInputException;
@@ -16,15 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param resultSite for the queries whose log names no site. With none, their output is left out.
  * @param singleSite whether all of a query's work must run at one site
  */
-public record QueryMaker(Catalog catalog, @Nullable String resultSite, boolean singleSite, double maxWaitS) {
+public record QueryMaker(
+        Catalog catalog, Teams teams, @Nullable String resultSite, boolean singleSite, double maxWaitS) {
     /** Logs round short times to zero, and the query's rates are found by dividing by its time. */
     private static final double UNTIMED_S = 1;
+
+    /** All that a query reads of one table. */
+    private record Read(double gb, @Nullable Integer days) {
+        Read plus(Read other) {
+            return new Read(gb + other.gb, days == null || other.days == null ? null : Math.max(days, other.days));
+        }
+    }
 
     /** Null if the query read no table. */
     @Nullable
     Query query(LoggedQuery logged) {
-        Map<String, Double> sizes = sizes(logged);
-        if (sizes.isEmpty()) {
+        Map<String, Read> reads = reads(logged);
+        if (reads.isEmpty()) {
             return null;
         }
         if (logged.runsS() < 0) {
@@ -32,23 +42,26 @@ public record QueryMaker(Catalog catalog, @Nullable String resultSite, boolean s
         }
         double durationS = logged.runsS() == 0 ? UNTIMED_S : Math.max(logged.runsS(), 0.001);
         String site = logged.site() != null ? logged.site() : resultSite;
-        double total = sizes.values().stream().mapToDouble(gb -> gb).sum();
+        double total = reads.values().stream().mapToDouble(Read::gb).sum();
         List<Input> inputs = new ArrayList<>();
-        sizes.forEach((table, gb) -> {
-            double share = total == 0 ? 1.0 / sizes.size() : gb / total;
-            inputs.add(entry(table)
-                    .input(
-                            table,
-                            logged.gb() == null ? gb : share * logged.gb(),
-                            share * logged.cpuS() / durationS,
-                            site == null ? 0 : share * logged.outputGb()));
+        reads.forEach((table, read) -> {
+            double share = total == 0 ? 1.0 / reads.size() : read.gb() / total;
+            inputs.addAll(catalog.inputs(
+                    table,
+                    read.days(),
+                    logged.gb() == null ? read.gb() : share * logged.gb(),
+                    share * logged.cpuS() / durationS,
+                    site == null ? 0 : share * logged.outputGb()));
         });
+        String user = logged.user();
+        String team = user == null ? null : teams.of(user);
+        String named = team != null ? team : logged.tenant();
         return new Query(
                 site == null || logged.id().contains("@") ? logged.id() : logged.id() + "@" + site,
                 durationS,
                 logged.value(),
-                logged.tenant(),
-                Map.of(),
+                named != null ? named : requireNonNullElse(user, Query.DEFAULT_TENANT),
+                user == null || team == null ? Map.of() : Map.of("user", user),
                 site,
                 maxWaitS,
                 null,
@@ -59,24 +72,30 @@ public record QueryMaker(Catalog catalog, @Nullable String resultSite, boolean s
     }
 
     /** By table. The catalog gives the sizes that the log lacks. */
-    private Map<String, Double> sizes(LoggedQuery logged) {
-        Map<String, Double> sizes = new LinkedHashMap<>();
+    private Map<String, Read> reads(LoggedQuery logged) {
+        Map<String, Read> reads = new LinkedHashMap<>();
         for (LoggedQuery.Scan scan : logged.scans()) {
-            String table = Catalog.normal(scan.table());
-            if (!Catalog.isMetadata(table)) {
-                Catalog.Table entry = entry(table);
-                sizes.merge(table, scan.gb() == null ? entry.gb() : scan.gb(), Double::sum);
+            List<String> tables = scan.tables().stream()
+                    .map(Catalog::normal)
+                    .filter(table -> !Catalog.isMetadata(table))
+                    .toList();
+            double usual = tables.stream().mapToDouble(this::usualGb).sum();
+            for (String table : tables) {
+                double share = usual == 0 ? 1.0 / tables.size() : usualGb(table) / usual;
+                reads.merge(
+                        table,
+                        new Read(scan.gb() == null ? usualGb(table) : share * scan.gb(), scan.days()),
+                        Read::plus);
             }
         }
-        return sizes;
+        return reads;
     }
 
-    private Catalog.Table entry(String table) {
-        Catalog.Table entry = catalog.find(table);
-        if (entry == null) {
+    private double usualGb(String table) {
+        if (!catalog.covers(table)) {
             throw new InvalidInputException(
                     "", "reads '" + table + "', which the catalog lacks. Add it, or a prefix of it that ends in .*");
         }
-        return entry;
+        return catalog.gb(table);
     }
 }

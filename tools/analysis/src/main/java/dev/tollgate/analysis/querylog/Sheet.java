@@ -3,11 +3,9 @@ package dev.tollgate.analysis.querylog;
 import dev.tollgate.model.InvalidInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,23 +13,32 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 
-/** A table as a spreadsheet saves it: with any usual separator, a title above the header, and empty rows. */
+/**
+ * A table as a spreadsheet saves it: with any usual separator, a title above the header, and empty rows. The rows stay
+ * in the file, which is read again for each pass.
+ */
 final class Sheet {
     private static final int MOST_TITLE_LINES = 50;
-    private static final Pattern SPACES = Pattern.compile("\\h");
     private static final Pattern NOT_A_WORD = Pattern.compile("[^a-z0-9]");
-    private static final Pattern LIST_MARKS = Pattern.compile("[\\s,;|\\[\\]\"]+");
+    private static final Pattern LIST_MARKS = Pattern.compile("[\\s,;|\\[\\]{}]+");
+    private static final Pattern QUOTES = Pattern.compile("[\"'`]");
 
-    /** A column, by the names that it may have. The first is the usual one. */
+    /** How databases export a missing value. */
+    private static final Set<String> NULLS = Set.of("NULL", "\\N");
+
+    /** A column, by the names that it may have. If a header has several, the first of these counts. */
     record Column(String name, List<String> names) {
         static Column of(String... names) {
             return new Column(names[0], Stream.of(names).map(Sheet::word).toList());
@@ -40,66 +47,108 @@ final class Sheet {
 
     record Row(long line, List<String> cells) {}
 
+    private final Path file;
+    private final @Nullable Charset encoding;
     private final char separator;
     private final Row header;
-    private final List<Row> rows;
-    private final Map<Column, Integer> positions = new HashMap<>();
+    private final Map<String, Integer> positions = new HashMap<>();
 
-    private Sheet(char separator, Row header, List<Row> rows, List<Column> columns) {
+    private Sheet(Path file, @Nullable Charset encoding, char separator, Row header, List<Column> columns) {
+        this.file = file;
+        this.encoding = encoding;
         this.separator = separator;
         this.header = header;
-        this.rows = rows;
+        List<String> words = header.cells().stream().map(Sheet::word).toList();
         for (Column column : columns) {
-            for (int position = 0; position < header.cells().size(); position++) {
-                if (column.names().contains(word(header.cells().get(position)))) {
-                    claim(column, position);
-                }
-            }
+            column.names().stream()
+                    .filter(words::contains)
+                    .findFirst()
+                    .ifPresent(name -> positions.put(column.name(), words.indexOf(name)));
         }
     }
 
-    /** The header is the first line that has all the required columns. */
-    static Sheet read(Path file, @Nullable Charset encoding, List<Column> required, List<Column> optional)
+    /** The header is the first line that has all the required columns. Of each list of them, one is enough. */
+    static Sheet open(Path file, @Nullable Charset encoding, List<List<Column>> required, List<Column> optional)
             throws IOException {
-        try (BufferedReader text = new BufferedReader(open(file, encoding))) {
-            for (int number = 1; number <= MOST_TITLE_LINES; number++) {
-                String line = text.readLine();
+        List<Column> columns = Stream.concat(required.stream().flatMap(List::stream), optional.stream())
+                .toList();
+        Sheet likeliest = null;
+        try (BufferedReader text = TextFiles.open(file, encoding)) {
+            String line = text.readLine();
+            for (int number = 1; line != null && number <= MOST_TITLE_LINES; number++, line = text.readLine()) {
                 for (char separator : ",;\t|".toCharArray()) {
-                    List<String> cells = line == null ? List.of() : headerCells(line, separator);
-                    if (required.stream().allMatch(column -> names(cells, column))) {
-                        Row header = new Row(number, cells);
-                        List<Column> columns = Stream.concat(required.stream(), optional.stream())
-                                .toList();
-                        return new Sheet(separator, header, body(file, text, separator, header), columns);
+                    Row header = new Row(number, headerCells(line, separator));
+                    Sheet sheet = new Sheet(file, encoding, separator, header, columns);
+                    if (sheet.lacking(required).isEmpty()) {
+                        return sheet.withoutTwins();
+                    }
+                    if (sheet.positions.size() > (likeliest == null ? 0 : likeliest.positions.size())) {
+                        likeliest = sheet;
                     }
                 }
             }
         } catch (CharacterCodingException fault) {
-            throw new InvalidInputException(
-                    "",
-                    file + " is not " + (encoding == null ? "Unicode" : encoding)
-                            + " text. Save it as CSV UTF-8, or give --encoding, such as --encoding windows-1252.");
+            throw notText(file, encoding);
         }
         throw new InvalidInputException(
                 "",
-                file + " has no header in its first " + MOST_TITLE_LINES + " lines. Add one with the columns "
-                        + required.stream().map(Column::name).toList() + ".");
+                likeliest == null
+                        ? file + " has no header in its first " + MOST_TITLE_LINES + " lines. Add one with the columns "
+                                + describe(required) + "."
+                        : "The header on line " + likeliest.header.line() + " of " + file + " lacks the columns "
+                                + describe(likeliest.lacking(required)) + ". Add them"
+                                + (likeliest.unused().isEmpty()
+                                        ? "."
+                                        : ", or rename one of " + String.join(", ", likeliest.unused()) + "."));
     }
 
-    List<Row> rows() {
-        return rows;
+    void forEachRow(Consumer<Row> each) throws IOException {
+        long line = header.line() + 1;
+        try (BufferedReader text = TextFiles.open(file, encoding)) {
+            for (int skipped = 0; skipped < header.line(); skipped++) {
+                text.readLine();
+            }
+            CSVParser parser = CSVParser.parse(text, format(separator));
+            for (Iterator<CSVRecord> records = parser.iterator(); records.hasNext(); ) {
+                List<String> cells = cleaned(records.next());
+                if (!cells.isEmpty() && !cells.equals(header.cells())) {
+                    each.accept(new Row(line, cells));
+                }
+                line = header.line() + parser.getCurrentLineNumber() + 1;
+            }
+        } catch (UncheckedIOException fault) {
+            if (fault.getCause() instanceof CSVException) {
+                throw new InvalidInputException(
+                        "", "line " + line + " of " + file + " has a stray quote. Close it, or double it.");
+            }
+            if (fault.getCause() instanceof CharacterCodingException) {
+                throw notText(file, encoding);
+            }
+            throw fault.getCause();
+        }
     }
 
     boolean has(Column column) {
-        return positions.containsKey(column);
+        return positions.containsKey(column.name());
     }
 
-    Numbers numbers(Spelling spelling, Column... columns) {
-        return new Numbers(cells(columns), spelling.decimal(), separator == ',');
+    /** As the header spells it. */
+    String title(Column column) {
+        Integer position = positions.get(column.name());
+        return position == null ? column.name() : header.cells().get(position);
     }
 
-    Stream<String> cells(Column... columns) {
-        return rows.stream().flatMap(row -> Stream.of(columns).map(column -> optional(row, column)));
+    /** The header's names that belong to no column. */
+    List<String> unused() {
+        return IntStream.range(0, header.cells().size())
+                .filter(position -> !positions.containsValue(position))
+                .mapToObj(header.cells()::get)
+                .filter(name -> !name.isEmpty())
+                .toList();
+    }
+
+    boolean hasCommasBetweenCells() {
+        return separator == ',';
     }
 
     /** Cells past the header mean that a separator inside a value has shifted the rest. */
@@ -114,45 +163,60 @@ final class Sheet {
 
     /** Empty if there is no value. */
     String optional(Row row, Column column) {
-        Integer position = positions.get(column);
-        return position == null || position >= row.cells().size()
+        Integer position = positions.get(column.name());
+        String text = position == null || position >= row.cells().size()
                 ? ""
                 : row.cells().get(position);
+        return NULLS.contains(text) ? "" : text;
     }
 
     String required(Row row, Column column) {
         String text = optional(row, column);
         if (text.isEmpty()) {
-            throw new InvalidInputException(column.name(), "is empty. Fill it in.");
+            throw new InvalidInputException(title(column), "is empty. Fill it in.");
         }
         return text;
     }
 
+    /** Quotes are dropped, so {@code ["a"."b", 'c']} has the items {@code a.b} and {@code c}. */
     List<String> list(Row row, Column column) {
         return LIST_MARKS
-                .splitAsStream(optional(row, column))
+                .splitAsStream(QUOTES.matcher(optional(row, column)).replaceAll(""))
                 .filter(item -> !item.isEmpty())
                 .toList();
     }
 
-    private void claim(Column column, int position) {
-        Integer other = positions.put(column, position);
-        if (other != null) {
-            throw new InvalidInputException(
-                    column.name(),
-                    "is in two columns, '" + header.cells().get(other) + "' and '"
-                            + header.cells().get(position) + "'. Remove or rename one.");
-        }
+    private List<List<Column>> lacking(List<List<Column>> required) {
+        return required.stream()
+                .filter(choices -> choices.stream().noneMatch(this::has))
+                .toList();
     }
 
-    private static Reader open(Path file, @Nullable Charset encoding) throws IOException {
-        return encoding == null
-                ? new UnicodeReader(Files.newInputStream(file))
-                : Files.newBufferedReader(file, encoding);
+    private Sheet withoutTwins() {
+        List<String> words = header.cells().stream().map(Sheet::word).toList();
+        positions.forEach((column, position) -> {
+            int last = words.lastIndexOf(words.get(position));
+            if (last != position) {
+                throw new InvalidInputException(
+                        column,
+                        "is in two columns of " + file + ", '" + header.cells().get(position) + "' and '"
+                                + header.cells().get(last) + "'. Remove or rename one.");
+            }
+        });
+        return this;
     }
 
-    private static boolean names(List<String> cells, Column column) {
-        return cells.stream().map(Sheet::word).anyMatch(column.names()::contains);
+    private static String describe(List<List<Column>> required) {
+        return required.stream()
+                .map(choices -> choices.stream().map(Column::name).collect(Collectors.joining(" or ")))
+                .collect(Collectors.joining("; "));
+    }
+
+    private static InvalidInputException notText(Path file, @Nullable Charset encoding) {
+        return new InvalidInputException(
+                "",
+                file + " is not " + (encoding == null ? "Unicode" : encoding)
+                        + " text. Save it as CSV UTF-8, or give --encoding, such as --encoding windows-1252.");
     }
 
     private static List<String> headerCells(String line, char separator) throws IOException {
@@ -161,27 +225,6 @@ final class Sheet {
         } catch (UncheckedIOException notWithThisSeparator) {
             return List.of();
         }
-    }
-
-    private static List<Row> body(Path file, Reader text, char separator, Row header) throws IOException {
-        List<Row> rows = new ArrayList<>();
-        long line = header.line() + 1;
-        try (CSVParser parser = CSVParser.parse(text, format(separator))) {
-            for (Iterator<CSVRecord> records = parser.iterator(); records.hasNext(); ) {
-                List<String> cells = cleaned(records.next());
-                if (!cells.isEmpty() && !cells.equals(header.cells())) {
-                    rows.add(new Row(line, cells));
-                }
-                line = header.line() + parser.getCurrentLineNumber() + 1;
-            }
-        } catch (UncheckedIOException fault) {
-            if (fault.getCause() instanceof CSVException) {
-                throw new InvalidInputException(
-                        "", "line " + line + " of " + file + " has a stray quote. Close it, or double it.");
-            }
-            throw fault.getCause();
-        }
-        return rows;
     }
 
     private static CSVFormat format(char separator) {
@@ -194,14 +237,25 @@ final class Sheet {
 
     /** With plain spaces, none of them at the ends, and without the empty cells that end the row. */
     private static List<String> cleaned(CSVRecord record) {
-        List<String> cells = record.stream()
-                .map(cell -> SPACES.matcher(cell).replaceAll(" ").strip())
-                .toList();
-        int width = cells.size();
-        while (width > 0 && cells.get(width - 1).isEmpty()) {
-            width--;
+        List<String> cells = new ArrayList<>(record.size());
+        for (String cell : record.values()) {
+            cells.add(withPlainSpaces(cell).strip());
         }
-        return cells.subList(0, width);
+        while (!cells.isEmpty() && cells.get(cells.size() - 1).isEmpty()) {
+            cells.remove(cells.size() - 1);
+        }
+        return cells;
+    }
+
+    private static String withPlainSpaces(String cell) {
+        String plain = cell;
+        for (int index = 0; index < cell.length(); index++) {
+            char next = cell.charAt(index);
+            if (next == '\t' || (next > 0x7f && Character.isSpaceChar(next))) {
+                plain = plain.charAt(index) == next ? plain.replace(next, ' ') : plain;
+            }
+        }
+        return plain;
     }
 
     private static String word(String name) {

@@ -2,7 +2,6 @@ package dev.tollgate.analysis.querylog;
 
 import dev.tollgate.analysis.querylog.Spelling.DateOrder;
 import dev.tollgate.model.InvalidInputException;
-import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,49 +12,64 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
-import java.util.List;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the dates and times of one file. */
 final class Times {
     private static final Pattern DATE_AND_TIME = Pattern.compile(
             "(?<date>.+?),?[T ]+(?<clock>\\d{1,2}:\\d\\d(:\\d\\d([.,]\\d{1,9})?)?) ?(?<half>[AaPp][Mm]\\b)? ?(?<zone>\\S+)?");
-    private static final Pattern YEAR_LAST = Pattern.compile("(\\d{1,2})([/.-])(\\d{1,2})\\2(\\d{4}|\\d{2})\\b.*");
-    private static final Pattern EPOCH = Pattern.compile("\\d{10}([.,]\\d{1,9})?|\\d{13}");
+    private static final Pattern YEAR_LAST = Pattern.compile("(\\d{1,2})([/.-])(\\d{1,2})\\2(\\d{4}|\\d{2})\\b");
+    private static final Pattern EPOCH = Pattern.compile("\\d{10}([.,]\\d{1,9})?|\\d{13}|\\d{16}|\\d{19}");
+    private static final int LONGEST = 100;
+    private static final Instant LATEST = Instant.parse("2200-01-01T00:00:00Z");
     private static final DateTimeFormatter CLEAR_DATE =
             format("[uuuu-M-d][uuuu/M/d][d MMMM uuuu][d MMM uuuu][d-MMM-uuuu][d-MMM-uu][MMMM d, uuuu][MMM d, uuuu]");
     private static final DateTimeFormatter CLOCK_24 = clock("H", "");
     private static final DateTimeFormatter CLOCK_12 = clock("h", "a");
 
-    private final @Nullable DateOrder order;
-    private final ZoneId zone;
+    private final Spelling spelling;
+    /** The orders that the file's clear dates have. */
+    private final Set<DateOrder> seen = EnumSet.noneOf(DateOrder.class);
 
-    Times(Stream<String> cells, Spelling spelling) {
-        zone = spelling.zone();
-        List<DateOrder> seen = cells.map(YEAR_LAST::matcher)
-                .filter(Matcher::matches)
-                .<DateOrder>mapMulti((date, orders) -> {
-                    if (date.group(2).equals(".") || Integer.parseInt(date.group(1)) > 12) {
-                        orders.accept(DateOrder.DMY);
-                    } else if (Integer.parseInt(date.group(3)) > 12) {
-                        orders.accept(DateOrder.MDY);
-                    }
-                })
-                .distinct()
-                .toList();
-        order = spelling.dateOrder() != null ? spelling.dateOrder() : seen.size() == 1 ? seen.get(0) : null;
+    Times(Spelling spelling) {
+        this.spelling = spelling;
+    }
+
+    /** Every cell is learned from before any is read. */
+    void learn(String cell) {
+        Matcher date = YEAR_LAST.matcher(cell);
+        if (!date.lookingAt()) {
+            return;
+        }
+        if (date.group(2).equals(".") || Integer.parseInt(date.group(1)) > 12) {
+            seen.add(DateOrder.DMY);
+        } else if (Integer.parseInt(date.group(3)) > 12) {
+            seen.add(DateOrder.MDY);
+        }
     }
 
     Instant instant(String column, String text) {
-        if (EPOCH.matcher(text).matches()) {
-            BigDecimal count = new BigDecimal(text.replace(',', '.'));
-            boolean millis = count.precision() - count.scale() > 10;
-            return Instant.EPOCH.plusNanos(count.movePointRight(millis ? 6 : 9).longValue());
+        if (text.length() > LONGEST) {
+            throw unreadable(column, text.substring(0, LONGEST) + "...");
         }
+        Instant instant = EPOCH.matcher(text).matches() ? sinceEpoch(text) : dateAndTime(column, text);
+        if (instant.isBefore(Instant.EPOCH) || instant.isAfter(LATEST)) {
+            throw new InvalidInputException(column, "is '" + text + "'. Give a time from 1970 to 2199.");
+        }
+        return instant;
+    }
+
+    /** Ten digits are seconds, and each three more a thousandth of that. */
+    private static Instant sinceEpoch(String text) {
+        String digits = text.replaceAll("[.,]", "") + "0".repeat(9);
+        return Instant.ofEpochSecond(Long.parseLong(digits, 0, 10, 10), Long.parseLong(digits, 10, 19, 10));
+    }
+
+    private Instant dateAndTime(String column, String text) {
         Matcher parts = DATE_AND_TIME.matcher(text);
         try {
             if (parts.matches()) {
@@ -63,7 +77,7 @@ final class Times {
                 LocalTime time = parts.group("half") == null
                         ? LocalTime.parse(clock, CLOCK_24)
                         : LocalTime.parse(clock + parts.group("half"), CLOCK_12);
-                ZoneId place = parts.group("zone") == null ? zone : ZoneId.of(parts.group("zone"));
+                ZoneId place = parts.group("zone") == null ? spelling.zone() : ZoneId.of(parts.group("zone"));
                 return inZone(column, date(column, parts.group("date")).atTime(time), place);
             }
         } catch (DateTimeException fault) {
@@ -80,6 +94,9 @@ final class Times {
         int first = Integer.parseInt(date.group(1));
         int second = Integer.parseInt(date.group(3));
         int year = Integer.parseInt(date.group(4)) + (date.group(4).length() == 2 ? 2000 : 0);
+        DateOrder order = spelling.dateOrder() == null && seen.size() == 1
+                ? seen.iterator().next()
+                : spelling.dateOrder();
         if (order == null && first != second) {
             throw new InvalidInputException(
                     column,
@@ -116,6 +133,7 @@ final class Times {
                 .appendPattern(hour + ":mm[:ss]")
                 .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
                 .appendPattern(half)
-                .toFormatter(Locale.US);
+                .toFormatter(Locale.US)
+                .withResolverStyle(ResolverStyle.STRICT);
     }
 }

@@ -1,99 +1,207 @@
 package dev.tollgate.analysis.querylog;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.tollgate.analysis.querylog.SortedRows.Row;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
-import dev.tollgate.model.TraceLine;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers logs into one trace. Every row ends up in the trace, among the faults, or in a count of what was left out. */
-public final class TraceImport {
-    private record Arrival(Instant time, double runsS, Query query) {}
+/**
+ * Gathers logs into one trace, in bounded memory: {@link #read} each, {@link #finish}, and {@link #writeTo}. Every row
+ * ends up in the trace, among the faults, or in a count of what was left out.
+ */
+public final class TraceImport implements Closeable {
+    private static final int NAMES_SHOWN = 10;
+
+    /** Hears of the import as it goes. */
+    public interface Listener {
+        /** A row that cannot be read, with its file and line. */
+        void fault(String text);
+
+        /** Something that was not used, or that had to be assumed. */
+        void note(String text);
+
+        default void progress(long rows) {}
+    }
+
+    /** How many queries the trace has, and when the last arrives. */
+    public record Size(long queries, double spanS) {}
 
     private final QueryMaker maker;
     private final @Nullable Estate estate;
-    private final Map<String, Arrival> arrivals = new LinkedHashMap<>();
-    private final Map<String, Integer> leftOut = new TreeMap<>();
-    private final List<String> faults = new ArrayList<>();
-    private int files;
+    private final Listener listener;
+    private final SortedRows byId;
+    private final SortedRows byTime;
+    private final List<Path> files = new ArrayList<>();
+    private final Map<String, Long> leftOut = new TreeMap<>();
+    private final Set<String> defaultedTables = new TreeSet<>();
+    private final Set<String> teamlessUsers = new TreeSet<>();
+    private long rows;
 
-    /** With an estate, a row that names an unknown site is a fault. */
-    public TraceImport(QueryMaker maker, @Nullable Estate estate) {
+    /**
+     * @param estate if given, a row that names an unknown site is a fault
+     * @param scratch a folder for the rows past {@code memoryBytes}
+     */
+    public TraceImport(QueryMaker maker, @Nullable Estate estate, Listener listener, Path scratch, long memoryBytes) {
         this.maker = maker;
         this.estate = estate;
+        this.listener = listener;
+        byId = new SortedRows(Comparator.comparing(Row::id), scratch, memoryBytes / 2);
+        byTime = new SortedRows(
+                Comparator.comparingLong(Row::atNanos)
+                        .thenComparingInt(Row::file)
+                        .thenComparingLong(Row::line),
+                scratch,
+                memoryBytes / 2);
     }
 
-    /** Reads CSV if the name ends in .csv, .tsv or .txt, and otherwise Trino's events. */
+    /** Reads CSV if the name ends in .csv, .tsv or .txt, and otherwise Trino's events. Either may end in .gz too. */
     public void read(Path log, Spelling spelling) throws IOException {
-        files++;
-        if (CatalogFile.isSheet(log)) {
-            CsvLog.read(log, spelling, this, files);
+        files.add(log);
+        if (TextFiles.isSheet(log)) {
+            CsvLog.read(log, spelling, this, files.size());
         } else {
-            TrinoLog.read(log, this);
+            TrinoLog.read(log, maker.catalog(), this);
         }
     }
 
-    /** In order of arrival, with the first at 0. */
-    public List<TraceLine> trace() {
-        List<Arrival> sorted = arrivals.values().stream()
-                .sorted(Comparator.comparing(Arrival::time))
-                .toList();
-        return sorted.stream()
-                .map(one -> new TraceLine(
-                        Duration.between(sorted.get(0).time(), one.time()).toMillis() / 1e3, one.runsS(), one.query()))
-                .toList();
+    /** Finds the repeated IDs, which are the last faults. */
+    public Size finish() throws IOException {
+        long queries = 0;
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        Row kept = null;
+        SortedRows.Source sorted = byId.sorted();
+        for (Row row = sorted.next(); row != null; row = sorted.next()) {
+            if (kept != null && kept.id().equals(row.id())) {
+                repeated(kept, row);
+            } else {
+                kept = row;
+                byTime.add(row);
+                queries++;
+                earliest = Math.min(earliest, row.atNanos());
+                latest = Math.max(latest, row.atNanos());
+            }
+        }
+        byId.close();
+        noteNames("Tables that only the entry * covers, and that get its sites and residency", defaultedTables);
+        noteNames("Users who are in no team", teamlessUsers);
+        return new Size(queries, queries == 0 ? 0 : seconds(latest - earliest));
     }
 
-    /** One for each row that could not be read, with its file and line. */
-    public List<String> faults() {
-        return List.copyOf(faults);
+    /** In order of arrival, with the first at 0. */
+    public void writeTo(OutputStream out) throws IOException {
+        SortedRows.Source sorted = byTime.sorted();
+        Row first = sorted.next();
+        for (Row row = first; first != null && row != null; row = sorted.next()) {
+            String times = "{\"at_s\":" + seconds(row.atNanos() - first.atNanos()) + ",\"runs_s\":" + row.runsS();
+            out.write((times + ",\"query\":").getBytes(US_ASCII));
+            out.write(row.query());
+            out.write('}');
+            out.write('\n');
+        }
     }
 
     /** How many sound rows have no place in a trace, by the reason. */
-    public Map<String, Integer> leftOut() {
+    public Map<String, Long> leftOut() {
         return new TreeMap<>(leftOut);
     }
 
+    @Override
+    public void close() throws IOException {
+        byId.close();
+        byTime.close();
+    }
+
+    void note(String text) {
+        listener.note(text);
+    }
+
     void add(Path file, long line, Supplier<@Nullable LoggedQuery> row) {
+        listener.progress(++rows);
         try {
             LoggedQuery logged = row.get();
             Query query = logged == null ? null : maker.query(logged);
             if (logged == null || query == null) {
-                leftOut.merge(logged == null ? "not a completed query" : "read no table", 1, Integer::sum);
-            } else {
-                add(new Arrival(logged.submitted(), query.durationS(), query));
+                leftOut.merge(logged == null ? "not a completed query" : "read no table", 1L, Long::sum);
+                return;
             }
+            if (estate != null) {
+                estate.checkSites(query);
+            }
+            noteDefaults(logged);
+            long atNanos = Duration.between(Instant.EPOCH, logged.submitted()).toNanos();
+            byId.add(new Row(query.id(), atNanos, files.size() - 1, line, query.durationS(), Json.bytes(query)));
         } catch (InvalidInputException fault) {
-            faults.add(locate(file, line, fault));
-        }
-    }
-
-    private void add(Arrival arrival) {
-        if (estate != null) {
-            estate.checkSites(arrival.query());
-        }
-        Arrival earlier = arrivals.putIfAbsent(arrival.query().id(), arrival);
-        if (arrival.equals(earlier)) {
-            leftOut.merge("logged twice", 1, Integer::sum);
-        } else if (earlier != null) {
-            throw new InvalidInputException(
-                    "id", "repeats '" + arrival.query().id() + "' with other details. Give each query its own ID.");
+            listener.fault(locate(file, line, fault));
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
         }
     }
 
     /** Control characters are dropped, since the message quotes the file and goes to a terminal. */
     static String locate(Path file, long line, InvalidInputException fault) {
         return ("line " + line + " of " + file + ": " + fault.getMessage()).replaceAll("\\p{Cc}", " ");
+    }
+
+    private void repeated(Row kept, Row row) {
+        if (kept.atNanos() == row.atNanos() && Arrays.equals(kept.query(), row.query())) {
+            leftOut.merge("logged twice", 1L, Long::sum);
+        } else {
+            String problem = "repeats '" + row.id() + "' with other details. Give each query its own ID.";
+            listener.fault(locate(files.get(row.file()), row.line(), new InvalidInputException("id", problem)));
+        }
+    }
+
+    /** A name that the log spells otherwise than the catalog falls to the last entry, and so loses its residency. */
+    private void noteDefaults(LoggedQuery logged) {
+        Catalog catalog = maker.catalog();
+        for (LoggedQuery.Scan scan : logged.scans()) {
+            for (String table : scan.tables()) {
+                if (defaultedTables.size() <= NAMES_SHOWN
+                        && !Catalog.isMetadata(table)
+                        && catalog.entries(table).get(0).name().equals("*")) {
+                    defaultedTables.add(Catalog.normal(table));
+                }
+            }
+        }
+        String user = logged.user();
+        if (user != null
+                && teamlessUsers.size() <= NAMES_SHOWN
+                && !maker.teams().isEmpty()
+                && maker.teams().of(user) == null) {
+            teamlessUsers.add(user);
+        }
+    }
+
+    private void noteNames(String what, Set<String> names) {
+        if (!names.isEmpty()) {
+            List<String> shown = names.stream().limit(NAMES_SHOWN).toList();
+            note(what + ": " + String.join(", ", shown) + (names.size() > NAMES_SHOWN ? " and more" : ""));
+        }
+    }
+
+    private static double seconds(long nanos) {
+        return Duration.ofNanos(nanos).toMillis() / 1e3;
     }
 }

@@ -23,7 +23,8 @@ class NumbersTest {
         List<String> cells = thousandths.stream()
                 .map(count -> format.format(count / 1e3).replaceAll("\\h", " "))
                 .toList();
-        Numbers numbers = new Numbers(cells.stream(), null, false);
+        Numbers numbers = new Numbers(null, false);
+        cells.forEach(numbers::learn);
         for (int i = 0; i < cells.size(); i++) {
             try {
                 assertThat(numbers.number("gb", cells.get(i))).isEqualTo(thousandths.get(i) / 1e3);

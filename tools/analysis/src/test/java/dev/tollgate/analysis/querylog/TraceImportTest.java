@@ -29,9 +29,9 @@ class TraceImportTest {
 
     @Test
     void readsTrinosEvents() throws IOException {
-        TraceImport all = read(EXAMPLES.resolve("trino-events.jsonl"));
+        Imported all = read(EXAMPLES.resolve("trino-events.jsonl"));
         assertThat(all.faults()).isEmpty();
-        assertThat(all.leftOut()).isEqualTo(Map.of("read no table", 1));
+        assertThat(all.leftOut()).isEqualTo(Map.of("read no table", 1L));
         assertThat(all.trace()).extracting(TraceLine::atS).containsExactly(0.0, 5.0, 20.0);
         TraceLine join = all.trace().get(0);
         assertThat(join.runsS()).isEqualTo(120);
@@ -53,10 +53,10 @@ class TraceImportTest {
         String epoch = String.join("\n", events).replace("\"2026-03-17T09:00:05.500Z\"", "1773738005.500000000");
         assertThat(read("c.json", epoch.replace(":1820,", ":\"PT30M20S\",")).trace())
                 .isEqualTo(clean);
-        TraceImport damaged = read("b.jsonl", "{\"meta\n" + String.join("\n", events) + "\n" + events.get(1));
+        Imported damaged = read("b.jsonl", "{\"meta\n" + String.join("\n", events) + "\n" + events.get(1));
         assertThat(damaged.trace()).isEqualTo(clean);
         assertThat(damaged.faults()).singleElement().asString().startsWith("line 1 of");
-        assertThat(damaged.leftOut()).containsEntry("logged twice", 1);
+        assertThat(damaged.leftOut()).containsEntry("logged twice", 1L);
     }
 
     @Test
@@ -83,7 +83,7 @@ class TraceImportTest {
 
     @Test
     void namesEachRowThatItCannotReadAndGuessesNothing() throws IOException {
-        TraceImport all = read(
+        Imported all = read(
                 "bad.csv",
                 HEADER
                         + "a,01/02/2026 09:00,5,5,hive.web.x,\"two\nlines\"\n"
@@ -120,7 +120,7 @@ class TraceImportTest {
                 .isEqualTo(catalog().tables());
         Catalog nested = new Catalog(List.of(table("*", 1), table("a.*", 2), table("a.b.*", 3), table("A.b.c", 4)));
         assertThat(List.of("ab.c", "a.bb.c", "a.b.d", "a.B.c"))
-                .map(name -> nested.find(name).gb())
+                .map(name -> nested.gb(name))
                 .containsExactly(1.0, 2.0, 3.0, 4.0);
         assertThatThrownBy(() -> table("a.b*", 1)).isInstanceOf(InvalidInputException.class);
     }
@@ -129,14 +129,12 @@ class TraceImportTest {
         return new Catalog.Table(name, List.of("fra"), gb, null);
     }
 
-    private TraceImport read(String name, String text) throws IOException {
+    private Imported read(String name, String text) throws IOException {
         return read(Files.writeString(folder.resolve(name), text));
     }
 
-    private static TraceImport read(Path log) throws IOException {
-        TraceImport all = new TraceImport(new QueryMaker(catalog(), "fra", true, 0), null);
-        all.read(log, Spelling.LEARNED);
-        return all;
+    private Imported read(Path log) throws IOException {
+        return Imported.of(log, catalog(), Teams.NONE, folder);
     }
 
     private static Catalog catalog() throws IOException {
