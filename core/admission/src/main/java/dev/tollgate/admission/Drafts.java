@@ -88,12 +88,12 @@ final class Drafts {
         return draft;
     }
 
-    /** One that has waited may hold room, which it gives up only when its turn comes. */
+    /** One that has waited may hold room, which it gives up only when its turn comes. So does a replacement. */
     private int smallAndNew(List<Attempt> due) {
         int count = 0;
         for (double cores = 0; count < due.size(); count++) {
             cores += due.get(count).query.cores();
-            if (cores > mostCores || due.get(count).looks > 0) {
+            if (cores > mostCores || due.get(count).looks > 0 || due.get(count).query.replaces() != null) {
                 break;
             }
         }

@@ -31,6 +31,7 @@ public final class Leader {
     private final Exchange exchange;
     private final AdminHandler backOffice;
     private final LeaseClock leaseClock;
+    private final Promises promises;
     private final PriceCheckpoint notebook;
     private final BitSet unsettled = new BitSet();
     private boolean reclaiming;
@@ -50,13 +51,15 @@ public final class Leader {
         exchange = new Exchange(term);
         backOffice = new AdminHandler(term, exchange, pipeline.waitingRoom());
         leaseClock = new LeaseClock(term);
+        promises = new Promises(term);
         notebook = new PriceCheckpoint(term, opening.notes());
         time.at(nowMicros, this::sweep);
     }
 
     /** The reply is called exactly once, on this thread. */
-    public void request(Request request, Consumer<Answer> reply, long nowMicros) {
+    public void request(Request request, Consumer<Answer> caller, long nowMicros) {
         time.moveTo(nowMicros);
+        Consumer<Answer> reply = promises.informing(caller);
         if (request instanceof Request.Submit submit) {
             frontDesk.submit(submit.query(), submit.timeoutMs(), reply);
         } else if (request instanceof Request.Complete complete) {
@@ -108,7 +111,9 @@ public final class Leader {
             term.patience().takeUp(stocks.estate());
             pipeline.takeUpEstate();
         }
+        term.leases().add(applied);
         term.proposals().applied(applied);
+        term.leases().removeReleased(applied);
         for (Decided ended : applied.released()) {
             term.pricing()
                     .released(
@@ -178,6 +183,7 @@ public final class Leader {
     private void sweep() {
         term.patience().review(SWEEP_PERIOD, pipeline.queueDelay(), stocks);
         pipeline.proofs().sweep();
+        promises.sweep();
         reclaiming = exchange.sweep();
         term.pricing().advance(stocks, time.nowS());
         notebook.writeIfDue();

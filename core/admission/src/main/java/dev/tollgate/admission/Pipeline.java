@@ -39,6 +39,7 @@ final class Pipeline implements Booking.Listener {
     private final Seniority seniority = new Seniority();
     private final SecondLooks secondLooks = new SecondLooks();
     private final Earmarks earmarks;
+    private final Takeovers takeovers;
     private final ProofOfLife proofs;
     private final Deque<Booking> secured = new ArrayDeque<>();
     private Planner planner;
@@ -53,6 +54,7 @@ final class Pipeline implements Booking.Listener {
         intake = new Intake(term);
         waitingRoom = new WaitingRoom(term, intake);
         earmarks = new Earmarks(stocks, time, this);
+        takeovers = new Takeovers(term);
         proofs = new ProofOfLife(term, this);
         planner = term.pricing().newPlanner();
         drafts = new Drafts(term, this::valueNow);
@@ -97,7 +99,7 @@ final class Pipeline implements Booking.Listener {
     }
 
     Decision quote(Query query) {
-        Verdict verdict = advise(query, planner.plan(query, valueOf(query), stocks));
+        Verdict verdict = planNow(query, valueOf(query));
         return verdict instanceof Verdict.Place place ? place.admission() : ((Verdict.Refuse) verdict).rejection();
     }
 
@@ -168,9 +170,7 @@ final class Pipeline implements Booking.Listener {
             attempt.deadline = Math.max(attempt.waitsUntil, time.now()) + SECURING_TIME;
         }
         waitingRoom.leave(attempt);
-        Verdict verdict = advise(
-                attempt.query,
-                draft != null ? draft.verdict() : planner.plan(attempt.query, valueNow(attempt), stocks));
+        Verdict verdict = draft != null ? advise(attempt.query, draft.verdict()) : planNow(attempt.query, valueNow(attempt));
         if (!attempt.planned) {
             attempt.planned = true;
             term.pricing().planned(attempt.query, attempt.value, verdict, time.nowS());
@@ -181,6 +181,10 @@ final class Pipeline implements Booking.Listener {
         } else {
             waitOrReject(attempt, ((Verdict.Refuse) verdict).rejection());
         }
+    }
+
+    private Verdict planNow(Query query, double value) {
+        return takeovers.plan(query, () -> advise(query, planner.plan(query, value, stocks)));
     }
 
     private Verdict advise(Query query, Verdict verdict) {
@@ -197,7 +201,7 @@ final class Pipeline implements Booking.Listener {
     /** A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take. */
     private void book(Attempt attempt, Decision.Admission admission, Claims claims) {
         long provenSince = Math.max(attempt.arrivedAt, time.now() + SECURING_TIME - ProofOfLife.MAX_AGE);
-        Booking booking = new Booking(attempt, admission, claims, provenSince);
+        Booking booking = new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), provenSince);
         attempt.booking = booking;
         earmarks.book(booking);
         proofs.require(booking);

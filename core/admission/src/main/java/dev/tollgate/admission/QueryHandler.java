@@ -110,6 +110,7 @@ final class QueryHandler {
         }
         try {
             books.estate().checkSites(query);
+            Takeovers.check(query, books.estate(), decisions);
             return null;
         } catch (InvalidInputException fault) {
             return new Answer.Invalid(fault.field(), fault.problem());

@@ -17,6 +17,8 @@ final class Packings {
      */
     private static final int DAYS_TAG = 1;
 
+    private static final int REPLACES_TAG = 2;
+
     private Packings() {}
 
     static void pack(Packer out, Query query) {
@@ -36,6 +38,10 @@ final class Packings {
             out.count(DAYS_TAG);
             query.inputs().forEach(input -> out.count(requireNonNullElse(input.days(), 0)));
         }
+        if (query.replaces() != null) {
+            out.count(REPLACES_TAG);
+            out.text(query.replaces());
+        }
     }
 
     static Query query(Unpacker in) {
@@ -48,7 +54,7 @@ final class Packings {
             }
             query = query.withInputs(inputs);
         }
-        return query;
+        return in.takeTag(REPLACES_TAG) ? query.withReplaces(in.text()) : query;
     }
 
     private static Query firstFields(Unpacker in) {

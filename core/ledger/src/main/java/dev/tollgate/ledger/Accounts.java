@@ -55,16 +55,16 @@ final class Accounts {
                 estate, cell, reserved.clone(), loans.copy(), fencedAtMs.clone(), clockMs, events.tally(), liveLeases);
     }
 
-    /** Why the claims cannot be reserved, or null if they can. */
+    /** Why the claims cannot be reserved once {@code freed} is released, or null if they can. */
     @Nullable
-    String obstacle(Claims claims, double leaseS) {
+    String obstacle(Claims claims, Claims freed, double leaseS) {
         if (shutOut()) {
             return "this cell is fenced";
         }
         for (int i = 0; i < claims.size(); i++) {
             int index = claims.resources()[i];
             Resource resource = estate.resource(index);
-            if (claims.amounts()[i] > spare(index)) {
+            if (claims.amounts()[i] > spare(index) + freed.amountOf(index)) {
                 return resource.name() + " has no room";
             }
             if (resource.owner() != cell && leaseS > loans.longestLeaseS(resource.owner(), cell)) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one admission holds, by resource index: its placement's reservation, and as much of its tenant's quotas. */
 public record Claims(int[] resources, long[] amounts) {
+    public static final Claims NONE = new Claims(new int[0], new long[0]);
+
     /** Null if the placement names something that the estate lacks, or a negative amount. */
     public static @Nullable Claims of(Estate estate, String tenant, Placement.Reserved reserved) {
         Builder claims = new Builder(
@@ -28,6 +30,16 @@ public record Claims(int[] resources, long[] amounts) {
 
     public int size() {
         return resources.length;
+    }
+
+    /** 0 if the resource is not claimed. */
+    public long amountOf(int resource) {
+        for (int claim = 0; claim < resources.length; claim++) {
+            if (resources[claim] == resource) {
+                return amounts[claim];
+            }
+        }
+        return 0;
     }
 
     private static final class Builder {

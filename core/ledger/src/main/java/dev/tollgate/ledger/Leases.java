@@ -32,6 +32,10 @@ final class Leases {
             this.claims = claims;
             this.lengthMs = lengthMs;
         }
+
+        Snapshot.HeldLease stored() {
+            return new Snapshot.HeldLease(id, claims, lengthMs, deadlineMs);
+        }
     }
 
     private final Map<String, Held> byId = new HashMap<>();
@@ -103,7 +107,7 @@ final class Leases {
         return byDeadline.values().stream()
                 .flatMap(first -> Stream.concat(
                         Stream.of(first), Stream.iterate(first.later, held -> held != first, held -> held.later)))
-                .map(held -> new Snapshot.HeldLease(held.id, held.claims, held.lengthMs, held.deadlineMs))
+                .map(Held::stored)
                 .toList();
     }
 

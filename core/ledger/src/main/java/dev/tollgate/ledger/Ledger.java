@@ -31,6 +31,7 @@ public final class Ledger {
     private long epoch;
     private long batchSeq;
     private List<Decided> released = new ArrayList<>();
+    private List<Snapshot.HeldLease> changed = new ArrayList<>();
     private long timeMs;
     private double[] note = {};
     private long notedAtMs;
@@ -60,11 +61,12 @@ public final class Ledger {
             accounts.writeCharter();
         }
         released = new ArrayList<>();
+        changed = new ArrayList<>(batch.seq() == 0 ? leases.stored() : List.of());
         List<Outcome> outcomes = new ArrayList<>(batch.entries().size());
         for (Entry entry : batch.entries()) {
             outcomes.add(apply(entry));
         }
-        return new Applied(epoch, batchSeq, outcomes, released, books(), new PriceNotes(note, timeMs - notedAtMs));
+        return new Applied(epoch, batchSeq, outcomes, changed, released, books(), new PriceNotes(note, timeMs - notedAtMs));
     }
 
     public LedgerView books() {
@@ -130,15 +132,28 @@ public final class Ledger {
         if (claims == null) {
             return new Outcome.Refused("the placement does not match the estate");
         }
-        String obstacle = accounts.obstacle(claims, query.leaseS());
+        Leases.Held replaced = query.replaces() == null ? null : replaceable(query.replaces(), query.tenant());
+        if (query.replaces() != null && replaced == null) {
+            return new Outcome.Refused("the query that it replaces is not held by its tenant");
+        }
+        String obstacle = accounts.obstacle(claims, replaced == null ? Claims.NONE : replaced.claims, query.leaseS());
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
+        }
+        if (replaced != null) {
+            release(replaced, Lease.State.COMPLETED, null);
         }
         accounts.reserve(claims);
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
         held.decided = new Decided(query, admission, null);
         events.write((seq, time) -> new Event.Admit(seq, time, query.id(), query, admission));
+        changed.add(held.stored());
         return found(held, true);
+    }
+
+    private Leases.@Nullable Held replaceable(String id, String tenant) {
+        Leases.Held held = live(id);
+        return held != null && requireNonNull(decided(held).query()).tenant().equals(tenant) ? held : null;
     }
 
     private Outcome reject(@Nullable Query query, Decision.Rejection rejection) {
@@ -162,6 +177,7 @@ public final class Ledger {
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
+            changed.add(held.stored());
         }
         return read(id);
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a client asks for. The constructor brings it to one normal form, so {@code equals} compares by meaning.
  *
  * @param computeSites null for all
+ * @param replaces the ID of a held query whose room this one takes over, if it is admitted
  */
 public record Query(
         String id,
@@ -27,7 +28,8 @@ public record Query(
         double leaseS,
         @Nullable List<String> computeSites,
         boolean singleSite,
-        List<Input> inputs) {
+        List<Input> inputs,
+        @Nullable String replaces) {
     public static final int MAX_INPUTS = 256;
     public static final int MAX_LABELS = 64;
     public static final int MAX_TEXT = 1024;
@@ -53,11 +55,20 @@ public record Query(
                     "result_site",
                     "is required, since an input has output_gb above 0. Name the site that gets the output.");
         }
+        if (replaces != null && QueryId.check("replaces", replaces).equals(id)) {
+            throw new InvalidInputException("replaces", "is the query's own ID. Give the new query a new ID.");
+        }
+    }
+
+    /** A query that replaces none. */
+    public Query(String id, double durationS, double value, String tenant, Map<String, String> labels, @Nullable String resultSite,
+            double maxWaitS, @Nullable Double maxUsd, double leaseS, @Nullable List<String> computeSites, boolean singleSite, List<Input> inputs) {
+        this(id, durationS, value, tenant, labels, resultSite, maxWaitS, maxUsd, leaseS, computeSites, singleSite, inputs, null);
     }
 
     /** A query with every other field at its default. */
     public static Query of(String id, double durationS, List<Input> inputs) {
-        return withDefaults(id, durationS, null, null, null, null, null, null, null, null, null, inputs);
+        return withDefaults(id, durationS, null, null, null, null, null, null, null, null, null, inputs, null);
     }
 
     @JsonCreator
@@ -73,7 +84,8 @@ public record Query(
             @Nullable Double leaseS,
             @Nullable List<String> computeSites,
             @Nullable Boolean singleSite,
-            @Nullable List<Input> inputs) {
+            @Nullable List<Input> inputs,
+ @Nullable String replaces) {
         return new Query(
                 Require.present("id", id),
                 Require.present("duration_s", durationS),
@@ -86,7 +98,8 @@ public record Query(
                 requireNonNullElse(leaseS, DEFAULT_LEASE_S),
                 computeSites,
                 requireNonNullElse(singleSite, false),
-                Require.present("inputs", inputs));
+                Require.present("inputs", inputs),
+ replaces);
     }
 
     public Query withId(String other) {
@@ -102,7 +115,8 @@ public record Query(
                 leaseS,
                 computeSites,
                 singleSite,
-                inputs);
+                inputs,
+                replaces);
     }
 
     public Query withValue(double other) {
@@ -118,7 +132,8 @@ public record Query(
                 leaseS,
                 computeSites,
                 singleSite,
-                inputs);
+                inputs,
+                replaces);
     }
 
     public Query withTenant(String other) {
@@ -134,7 +149,8 @@ public record Query(
                 leaseS,
                 computeSites,
                 singleSite,
-                inputs);
+                inputs,
+                replaces);
     }
 
     public Query withLabels(Map<String, String> other) {
@@ -150,7 +166,8 @@ public record Query(
                 leaseS,
                 computeSites,
                 singleSite,
-                inputs);
+                inputs,
+                replaces);
     }
 
     public Query withMaxWaitS(double other) {
@@ -166,7 +183,8 @@ public record Query(
                 leaseS,
                 computeSites,
                 singleSite,
-                inputs);
+                inputs,
+                replaces);
     }
 
     public Query withLeaseS(double other) {
@@ -182,7 +200,12 @@ public record Query(
                 other,
                 computeSites,
                 singleSite,
-                inputs);
+                inputs,
+                replaces);
+    }
+
+    public Query withReplaces(@Nullable String other) {
+        return new Query(id, durationS, value, tenant, labels, resultSite, maxWaitS, maxUsd, leaseS, computeSites, singleSite, inputs, other);
     }
 
     public Query withInputs(List<Input> other) {
@@ -198,7 +221,8 @@ public record Query(
                 leaseS,
                 computeSites,
                 singleSite,
-                other);
+                other,
+                replaces);
     }
 
     /**

@@ -11,14 +11,18 @@ public final class QueryId {
 
     /** Returns the ID, or throws an {@link InvalidInputException}. */
     public static String check(@Nullable String value) {
-        String id = Require.present("id", value);
+        return check("id", value);
+    }
+
+    static String check(String field, @Nullable String value) {
+        String id = Require.present(field, value);
         int at = id.indexOf('@');
         boolean valid = at < 0
                 ? isWord(id, 0, id.length(), MAX_KEY)
                 : isWord(id, 0, at, MAX_KEY) && isWord(id, at + 1, id.length(), MAX_SITE);
         if (!valid) {
             throw new InvalidInputException(
-                    "id", "is malformed. Use 1 to 200 of A-Z a-z 0-9 . _ : + = - and then, optionally, @SITE.");
+                    field, "is malformed. Use 1 to 200 of A-Z a-z 0-9 . _ : + = - and then, optionally, @SITE.");
         }
         return id;
     }

@@ -9,6 +9,7 @@ public final class Reasons {
     public static final String OVER_BUDGET = "over_budget";
     public static final String OVER_QUOTA = "over_quota";
     public static final String CANCELLED = "cancelled";
+    public static final String NOT_HELD = "not_held";
 
     private Reasons() {}
 }

@@ -61,6 +61,10 @@ public final class Audit implements AutoCloseable {
         return exchange -> {
             exchanges.increment();
             facts.add(exchange.id(), Fact.Seen.of(clock, slackUs, exchange));
+            Fact.Seen takeover = Fact.Seen.ofReplaced(clock, slackUs, exchange);
+            if (takeover != null) {
+                facts.add(takeover.id(), takeover);
+            }
         };
     }
 

@@ -27,6 +27,8 @@ final class CellHistory {
     private final boolean listUsed;
     private final Map<String, Map<String, Long>> live = new HashMap<>();
     private long seq;
+    /** The query that the latest event completed. A capacity that comes into force through that does not count. */
+    private @Nullable String justCompleted;
 
     CellHistory(String cell, Findings findings, Consumer<Fact> facts, boolean listUsed) {
         this.cell = cell;
@@ -67,6 +69,9 @@ final class CellHistory {
         } else if (event instanceof Event.Fence fence) {
             accounts.fence(fence.cell());
         }
+        if (!(event instanceof Event.Capacity)) {
+            justCompleted = event instanceof Event.Release ended && ended.cause() == Lease.State.COMPLETED ? ended.id() : null;
+        }
     }
 
     private Estate estate() {
@@ -105,6 +110,9 @@ final class CellHistory {
         Placement placement = admit.decision().placement();
         placementFaults(query, placement)
                 .forEach(what -> fault(Promise.CAPACITY, admit.id() + " is misplaced: " + what));
+        if (query.replaces() != null && !query.replaces().equals(justCompleted)) {
+            fault(Promise.RELEASE, admit.id() + " replaces " + query.replaces() + ", but does not complete it");
+        }
         Map<String, Long> holds = CellAccounts.holds(estate(), query.tenant(), placement.reserved());
         accounts.reserve(holds);
         live.put(admit.id(), holds);

@@ -90,6 +90,15 @@ sealed interface Fact {
                     lease == null ? 0 : (long) (lease.remainingS() * 1e6));
         }
 
+        /** To the query that it replaces, a submit that was not refused is a completion whose answer was lost. */
+        static @Nullable Seen ofReplaced(String clock, long slackUs, Exchange exchange) {
+            String id = exchange.query() == null ? null : exchange.query().replaces();
+            QueryRecord record = exchange.record();
+            return id == null || (record != null && record.lease() == null)
+                    ? null
+                    : new Seen(id, clock, Exchange.Op.COMPLETE, exchange.sentUs() - slackUs, exchange.answeredUs() + slackUs, 0, ABSENT, ABSENT, null, 0);
+        }
+
         boolean hasRecord() {
             return decision != ABSENT;
         }

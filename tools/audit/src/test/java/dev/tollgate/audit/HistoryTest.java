@@ -1,5 +1,7 @@
 package dev.tollgate.audit;
 
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Exchange;
 import static dev.tollgate.audit.Story.ANY_TIME;
 import static dev.tollgate.model.Lease.State.COMPLETED;
 import static dev.tollgate.model.Lease.State.EXPIRED;
@@ -26,6 +28,20 @@ class HistoryTest {
                 .containsExactly(
                         "1: cell east, event 4: it reserves 7000 of a, but has only 6000 that is not lent",
                         "1: cell west, event 4: it reserves 5000 of a, but has only 4000 on loan");
+    }
+
+    @Test
+    void aReplacementCompletesTheOldQueryAndEndsItsHoldersEntitlement() throws IOException {
+        story.admit("old@a", 8);
+        story.held(Exchange.Op.SUBMIT, "old@a", 0, 10, 30);
+        story.release("old@a", Lease.State.COMPLETED);
+        story.admit("east", Fixtures.query("new@a", "a", 1).withReplaces("old@a"), "a");
+        story.held(Exchange.Op.SUBMIT, "new@a", 1000, 1010, 30);
+        story.admit("other@a", 8);
+        story.held(Exchange.Op.SUBMIT, "other@a", 2000, 2010, 30);
+        assertThat(story.violations()).isEmpty();
+        story.admit("east", Fixtures.query("twice@a", "a", 1).withReplaces("old@a"), "a");
+        assertThat(story.violations()).singleElement().asString().contains("but does not complete it");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tollgate.server.http;
 
+import dev.tollgate.admission.Takeovers;
 import static dev.tollgate.model.Exchange.Op.CANCEL;
 import static dev.tollgate.model.Exchange.Op.COMPLETE;
 import static dev.tollgate.model.Exchange.Op.GET;
@@ -76,6 +77,14 @@ final class QueryEndpoints {
             request = op.request(caller, deadline);
         } catch (Refusal refusal) {
             counted.accept(refusal.response());
+            return;
+        }
+        try {
+            if (op.query() != null) {
+                Takeovers.checkLevel(op.query(), cluster.estate());
+            }
+        } catch (InvalidInputException early) {
+            counted.accept(Response.problem(400, early.field(), early.problem()));
             return;
         }
         Semaphore room = op.tendsLease() ? leaseRoom : queryRoom;

@@ -1,5 +1,7 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.QueryId;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
@@ -8,7 +10,7 @@ import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.util.List;
 
-/** Clients that submit, read, renew, complete and cancel, and some that reuse an ID or walk away from a lease. */
+/** Clients that submit, read, renew, replace, complete and cancel, and some that reuse an ID or walk away from a lease. */
 final class Clients {
     private final World world;
     private final Dice dice;
@@ -33,6 +35,14 @@ final class Clients {
             Query again = dice.chance(0.5) ? client.query : queries.next(id, estate);
             Client twin = new Client(dice.below(estate.siteCount()), client.home, again);
             world.scheduler().after(dice.span(0.001, 3), twin::submit);
+        }
+        for (int move = 0; dice.chance(0.15); move++) {
+            Query successor = queries.next(QueryId.tagged(id, "." + move), estate)
+                    .withTenant(client.query.tenant())
+                    .withReplaces(id);
+            if (estate.hasLevel(FeatureLevel.ONE) && estate.homeOf(successor.id()) == client.home) {
+                world.scheduler().after(dice.span(0.001, 4), new Client(site, client.home, successor)::submit);
+            }
         }
         while (dice.chance(0.4)) {
             Request request = dice.chance(0.6) ? new Request.Get(id) : meddling(client.query);
@@ -67,7 +77,10 @@ final class Clients {
                         && recorded.record().mayRun()) {
                     runUntil(world.scheduler().now() + dice.span(0.05, 8));
                 }
-                return answer instanceof Answer.Recorded || answer instanceof Answer.Conflict;
+                // A twin of another tenant may have won the ID that this one would replace.
+                return answer instanceof Answer.Recorded
+                        || answer instanceof Answer.Conflict
+                        || (answer instanceof Answer.Invalid invalid && invalid.field().equals("replaces"));
             });
         }
 

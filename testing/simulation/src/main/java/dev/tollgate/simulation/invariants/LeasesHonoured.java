@@ -1,5 +1,7 @@
 package dev.tollgate.simulation.invariants;
 
+import org.jspecify.annotations.Nullable;
+import dev.tollgate.ledger.Applied;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Ledger;
@@ -16,13 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A lease ends only when a client ends it, or when all the time that its holder was promised has really passed. */
+/** A lease ends only when a client ends or replaces it, or when all the time that its holder was promised has really passed. */
 public final class LeasesHonoured implements Invariant {
     private record Promise(long askedAt, long until) {}
 
     private final World world;
     private final Map<String, List<Promise>> promises = new HashMap<>();
     private final Set<Request> endings = new HashSet<>();
+    private @Nullable String lastCompleted;
+    /** Completed with no request to do so, which only the admission of its replacement can explain. */
+    private @Nullable String awaitsSuccessor;
 
     LeasesHonoured(World world) {
         this.world = world;
@@ -38,6 +43,13 @@ public final class LeasesHonoured implements Invariant {
     }
 
     @Override
+    public void committed(int cell, Applied applied) {
+        if (awaitsSuccessor != null) {
+            throw new Violation(this, awaitsSuccessor + " was completed, though nobody ended or replaced it");
+        }
+    }
+
+    @Override
     public void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {
         QueryRecord record = Answers.recordOf(answer);
         if (record != null && record.lease() != null && record.mayRun()) {
@@ -48,8 +60,20 @@ public final class LeasesHonoured implements Invariant {
 
     @Override
     public void recorded(int cell, Event event) {
-        if (event instanceof Event.Release release && !isDue(cell, release.id(), release.cause())) {
-            throw new Violation(this, release.id() + " was " + release.cause() + " before its time");
+        if (event instanceof Event.Admit admit && admit.query().replaces() != null) {
+            if (!admit.query().replaces().equals(lastCompleted)) {
+                throw new Violation(this, admit.id() + " was admitted without completing the query that it replaces");
+            }
+            awaitsSuccessor = admit.query().replaces().equals(awaitsSuccessor) ? null : awaitsSuccessor;
+            lastCompleted = null;
+        } else if (event instanceof Event.Release release) {
+            lastCompleted = release.cause() == Lease.State.COMPLETED ? release.id() : null;
+            if (!isDue(cell, release.id(), release.cause())) {
+                if (lastCompleted == null || awaitsSuccessor != null) {
+                    throw new Violation(this, release.id() + " was " + release.cause() + " before its time");
+                }
+                awaitsSuccessor = lastCompleted;
+            }
         }
     }
 

@@ -94,6 +94,13 @@ class PlantedBugsTest {
     }
 
     @Test
+    void aCompletionThatNobodyAskedFor() {
+        assertCaught(
+                LeasesHonoured.class,
+                inEntries(entry -> entry instanceof Entry.Renew renew ? new Entry.Complete(renew.id(), null) : entry));
+    }
+
+    @Test
     void aLeaseClockThatStands() {
         assertCaught(EveryQueryEnds.class, inEntries(entry -> entry instanceof Entry.Tick ? new Entry.Tick(0) : entry));
     }
