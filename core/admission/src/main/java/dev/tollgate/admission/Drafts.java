@@ -93,7 +93,9 @@ final class Drafts {
         int count = 0;
         for (double cores = 0; count < due.size(); count++) {
             cores += due.get(count).query.cores();
-            if (cores > mostCores || due.get(count).looks > 0 || due.get(count).query.replaces() != null) {
+            if (cores > mostCores
+                    || due.get(count).looks > 0
+                    || due.get(count).query.replaces() != null) {
                 break;
             }
         }

@@ -170,7 +170,8 @@ final class Pipeline implements Booking.Listener {
             attempt.deadline = Math.max(attempt.waitsUntil, time.now()) + SECURING_TIME;
         }
         waitingRoom.leave(attempt);
-        Verdict verdict = draft != null ? advise(attempt.query, draft.verdict()) : planNow(attempt.query, valueNow(attempt));
+        Verdict verdict =
+                draft != null ? advise(attempt.query, draft.verdict()) : planNow(attempt.query, valueNow(attempt));
         if (!attempt.planned) {
             attempt.planned = true;
             term.pricing().planned(attempt.query, attempt.value, verdict, time.nowS());

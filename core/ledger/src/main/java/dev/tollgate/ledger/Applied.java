@@ -10,4 +10,10 @@ import java.util.List;
  * @param released the admissions that ended in this batch, by expiry too
  */
 public record Applied(
-        long epoch, long seq, List<Outcome> outcomes, List<Snapshot.HeldLease> held, List<Decided> released, LedgerView books, PriceNotes notes) {}
+        long epoch,
+        long seq,
+        List<Outcome> outcomes,
+        List<Snapshot.HeldLease> held,
+        List<Decided> released,
+        LedgerView books,
+        PriceNotes notes) {}

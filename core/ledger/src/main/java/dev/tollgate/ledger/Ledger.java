@@ -66,7 +66,8 @@ public final class Ledger {
         for (Entry entry : batch.entries()) {
             outcomes.add(apply(entry));
         }
-        return new Applied(epoch, batchSeq, outcomes, changed, released, books(), new PriceNotes(note, timeMs - notedAtMs));
+        return new Applied(
+                epoch, batchSeq, outcomes, changed, released, books(), new PriceNotes(note, timeMs - notedAtMs));
     }
 
     public LedgerView books() {

@@ -1,16 +1,20 @@
 package dev.tollgate.model;
 
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
 
 /**
  * The part of a record that changes. A holder may rely on {@code remainingS}, counted from when it asked.
  *
  * @param down the sites and links of a held placement that do not answer
  */
-public record Lease(State state, double remainingS, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down) {
+public record Lease(
+        State state,
+        double remainingS,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down) {
     public Lease {
         down = List.copyOf(requireNonNullElse(down, List.of()));
     }

@@ -61,9 +61,33 @@ public record Query(
     }
 
     /** A query that replaces none. */
-    public Query(String id, double durationS, double value, String tenant, Map<String, String> labels, @Nullable String resultSite,
-            double maxWaitS, @Nullable Double maxUsd, double leaseS, @Nullable List<String> computeSites, boolean singleSite, List<Input> inputs) {
-        this(id, durationS, value, tenant, labels, resultSite, maxWaitS, maxUsd, leaseS, computeSites, singleSite, inputs, null);
+    public Query(
+            String id,
+            double durationS,
+            double value,
+            String tenant,
+            Map<String, String> labels,
+            @Nullable String resultSite,
+            double maxWaitS,
+            @Nullable Double maxUsd,
+            double leaseS,
+            @Nullable List<String> computeSites,
+            boolean singleSite,
+            List<Input> inputs) {
+        this(
+                id,
+                durationS,
+                value,
+                tenant,
+                labels,
+                resultSite,
+                maxWaitS,
+                maxUsd,
+                leaseS,
+                computeSites,
+                singleSite,
+                inputs,
+                null);
     }
 
     /** A query with every other field at its default. */
@@ -85,7 +109,7 @@ public record Query(
             @Nullable List<String> computeSites,
             @Nullable Boolean singleSite,
             @Nullable List<Input> inputs,
- @Nullable String replaces) {
+            @Nullable String replaces) {
         return new Query(
                 Require.present("id", id),
                 Require.present("duration_s", durationS),
@@ -99,7 +123,7 @@ public record Query(
                 computeSites,
                 requireNonNullElse(singleSite, false),
                 Require.present("inputs", inputs),
- replaces);
+                replaces);
     }
 
     public Query withId(String other) {
@@ -205,7 +229,20 @@ public record Query(
     }
 
     public Query withReplaces(@Nullable String other) {
-        return new Query(id, durationS, value, tenant, labels, resultSite, maxWaitS, maxUsd, leaseS, computeSites, singleSite, inputs, other);
+        return new Query(
+                id,
+                durationS,
+                value,
+                tenant,
+                labels,
+                resultSite,
+                maxWaitS,
+                maxUsd,
+                leaseS,
+                computeSites,
+                singleSite,
+                inputs,
+                other);
     }
 
     public Query withInputs(List<Input> other) {

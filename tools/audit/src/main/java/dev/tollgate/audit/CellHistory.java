@@ -70,7 +70,8 @@ final class CellHistory {
             accounts.fence(fence.cell());
         }
         if (!(event instanceof Event.Capacity)) {
-            justCompleted = event instanceof Event.Release ended && ended.cause() == Lease.State.COMPLETED ? ended.id() : null;
+            justCompleted =
+                    event instanceof Event.Release ended && ended.cause() == Lease.State.COMPLETED ? ended.id() : null;
         }
     }
 

@@ -96,7 +96,17 @@ sealed interface Fact {
             QueryRecord record = exchange.record();
             return id == null || (record != null && record.lease() == null)
                     ? null
-                    : new Seen(id, clock, Exchange.Op.COMPLETE, exchange.sentUs() - slackUs, exchange.answeredUs() + slackUs, 0, ABSENT, ABSENT, null, 0);
+                    : new Seen(
+                            id,
+                            clock,
+                            Exchange.Op.COMPLETE,
+                            exchange.sentUs() - slackUs,
+                            exchange.answeredUs() + slackUs,
+                            0,
+                            ABSENT,
+                            ABSENT,
+                            null,
+                            0);
         }
 
         boolean hasRecord() {

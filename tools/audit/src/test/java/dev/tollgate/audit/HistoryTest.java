@@ -1,14 +1,14 @@
 package dev.tollgate.audit;
 
-import dev.tollgate.model.Lease;
-import dev.tollgate.model.Exchange;
 import static dev.tollgate.audit.Story.ANY_TIME;
 import static dev.tollgate.model.Lease.State.COMPLETED;
 import static dev.tollgate.model.Lease.State.EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Lease;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.tollgate.server.http;
 
-import dev.tollgate.admission.Takeovers;
 import static dev.tollgate.model.Exchange.Op.CANCEL;
 import static dev.tollgate.model.Exchange.Op.COMPLETE;
 import static dev.tollgate.model.Exchange.Op.GET;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.Takeovers;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.InvalidInputException;

@@ -1,11 +1,11 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.model.FeatureLevel;
-import dev.tollgate.model.QueryId;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.util.List;
@@ -80,7 +80,8 @@ final class Clients {
                 // A twin of another tenant may have won the ID that this one would replace.
                 return answer instanceof Answer.Recorded
                         || answer instanceof Answer.Conflict
-                        || (answer instanceof Answer.Invalid invalid && invalid.field().equals("replaces"));
+                        || (answer instanceof Answer.Invalid invalid
+                                && invalid.field().equals("replaces"));
             });
         }
 

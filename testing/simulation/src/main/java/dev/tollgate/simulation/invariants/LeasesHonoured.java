@@ -1,9 +1,8 @@
 package dev.tollgate.simulation.invariants;
 
-import org.jspecify.annotations.Nullable;
-import dev.tollgate.ledger.Applied;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A lease ends only when a client ends or replaces it, or when all the time that its holder was promised has really passed. */
 public final class LeasesHonoured implements Invariant {

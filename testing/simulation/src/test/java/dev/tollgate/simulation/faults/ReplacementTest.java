@@ -74,7 +74,8 @@ class ReplacementTest {
     @Test
     void aRenewalNamesWhatIsDownAndTheHolderMovesAway() {
         Input input = new Input("", List.of("eu2"), 1, 8, 0, false, null, List.of("eu2", "eu3"));
-        Query far = new Query("old@na0", 8, 1e9, "default", Map.of(), null, 0, null, 30, List.of("eu3"), false, List.of(input));
+        Query far = new Query(
+                "old@na0", 8, 1e9, "default", Map.of(), null, 0, null, 30, List.of("eu3"), false, List.of(input));
         assertThat(submit(far).lease().down()).isEmpty();
         int eu2 = stage.estate.siteIndex("eu2");
         int eu3 = stage.estate.siteIndex("eu3");
@@ -94,7 +95,10 @@ class ReplacementTest {
 
     private List<String> downAfterAWhile() {
         stage.runFor(2);
-        return ((Answer.Recorded) ask(new Request.Renew("old@na0"))).record().lease().down();
+        return ((Answer.Recorded) ask(new Request.Renew("old@na0")))
+                .record()
+                .lease()
+                .down();
     }
 
     private static Query pinned(String id, String site, double cores) {
