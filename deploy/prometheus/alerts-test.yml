@@ -83,6 +83,8 @@ tests:
       - {series: 'tollgate_resource_reserved{resource="ams", cell="eu"}', values: 10x70}
       - {series: 'tollgate_refused_files{node="a"}', values: 1x70}
       - {series: 'tollgate_refused_files{node="b"}', values: 0x70}
+      - {series: 'tollgate_replica_damaged{node="a"}', values: 1x70}
+      - {series: 'tollgate_replica_damaged{node="b"}', values: 0x60 1x9}
       - {series: 'tollgate_certificate_expiry_seconds{node="a"}', values: 2000000x70}
       - {series: 'tollgate_certificate_expiry_seconds{node="b"}', values: 3000000x70}
       - {series: 'tollgate_heap_used_bytes{node="a"}', values: 90x70}
@@ -95,6 +97,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TollgateNotDraining", resource="fra"}', value: 1}
           - {labels: '{alertname="TollgateFileRefused", node="a"}', value: 1}
+          - {labels: '{alertname="TollgateReplicaDamaged", node="a"}', value: 1}
           - {labels: '{alertname="TollgateCertificateExpiring", node="a"}', value: 1}
           - {labels: '{alertname="TollgateHeapFull", node="a"}', value: 1}
 

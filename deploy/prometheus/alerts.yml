@@ -76,6 +76,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} could not take up a changed file. Its log says why."
 
+      - alert: TollgateReplicaDamaged
+        expr: max by (node) (tollgate_replica_damaged) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has a damaged file that it has not been able to replace. Check its disk."
+
       - alert: TollgateCertificateExpiring
         expr: min by (node) (tollgate_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

@@ -118,6 +118,8 @@ final class AdminHandler {
         long[] capacity = new long[count];
         double[] price = new double[count];
         boolean[] reachable = new boolean[count];
+        long[] held = new long[count];
+        long[] usedByOthers = new long[count];
         for (int resource = 0; resource < count; resource++) {
             ResourceState stock = stocks.get(resource);
             borrowed[resource] = books.loans().outstanding(resource, books.cell());
@@ -126,6 +128,8 @@ final class AdminHandler {
                     ? 0
                     : term.pricing().price(resource, stocks);
             reachable[resource] = stock.reachable;
+            held[resource] = stock.held;
+            usedByOthers[resource] = stock.usedByOthers;
         }
         return new CellReport(
                 books.cell(),
@@ -139,7 +143,16 @@ final class AdminHandler {
                 capacity,
                 price,
                 reachable,
-                loansOut());
+                loansOut(),
+                held,
+                usedByOthers,
+                exchange.peers().stream().map(this::contact).toList(),
+                List.of());
+    }
+
+    private CellReport.Contact contact(Peer peer) {
+        long quietMs = (term.time().now() - peer.heardAt) / Timeline.MILLISECOND;
+        return new CellReport.Contact(peer.cell, peer.silent, peer.news != null, quietMs);
     }
 
     private List<CapacityView.LoanView> loansOut() {

@@ -1,20 +1,22 @@
 package dev.tollgate.admission;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.ledger.Tally;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.Resource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
- * One cell's committed accounts and present prices. The arrays are by resource.
+ * One cell's committed accounts and present prices. The arrays are by resource. A leader of the first release leaves
+ * out {@code held} and all after it.
  *
  * @param borrowed what it holds on loan, in use or idle
  * @param capacity less unhealthy cores
  * @param loans those of its own resources that are out
+ * @param held what it keeps free for waiting queries
+ * @param usedByOthers what other cells use, as it last heard
+ * @param peers the other cells
  */
 public record CellReport(
         int cell,
@@ -28,85 +30,54 @@ public record CellReport(
         long[] capacity,
         double[] price,
         boolean[] reachable,
-        List<CapacityView.LoanView> loans) {
+        List<CapacityView.LoanView> loans,
+        long[] held,
+        long[] usedByOthers,
+        List<Contact> peers,
+        List<CapacityView.ReplicaView> replicas) {
+
+    /**
+     * This leader's contact with another cell.
+     *
+     * @param everHeard if not, {@code quietMs} counts from when this leader began
+     */
+    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs) {}
+
+    public CellReport {
+        held = requireNonNullElse(held, new long[reserved.length]);
+        usedByOthers = requireNonNullElse(usedByOthers, new long[reserved.length]);
+        peers = requireNonNullElse(peers, List.of());
+        replicas = requireNonNullElse(replicas, List.of());
+    }
 
     /** Joins the reports of the cells that answered. */
     public static CapacityView merge(Estate estate, List<CellReport> reports) {
-        Map<String, CellReport> byCell = new HashMap<>();
-        reports.forEach(report -> byCell.put(estate.cells().get(report.cell).name(), report));
-        List<CapacityView.LoanView> loans =
-                reports.stream().flatMap(report -> report.loans.stream()).toList();
-        Map<String, Long> withSilentCells = new HashMap<>();
-        loans.stream()
-                .filter(loan -> !byCell.containsKey(loan.borrower()))
-                .forEach(loan -> withSilentCells.merge(loan.resource(), loan.amount(), Long::sum));
-        return new CapacityView(
-                IntStream.range(0, estate.resourceCount())
-                        .mapToObj(index -> resourceView(
-                                estate,
-                                index,
-                                reports,
-                                withSilentCells.getOrDefault(
-                                        estate.resource(index).name(), 0L)))
-                        .toList(),
-                IntStream.range(0, estate.cellCount())
-                        .mapToObj(cell -> cellView(estate, cell, reports))
-                        .toList(),
-                loans);
+        return merge(estate, reports, 0);
     }
 
-    /** The cells report at different moments, so their sum may count the same room twice, and is capped. */
-    private static CapacityView.ResourceView resourceView(
-            Estate estate, int index, List<CellReport> reports, long withSilentCells) {
-        Resource resource = estate.resource(index);
-        long reserved = withSilentCells;
-        long idle = 0;
-        CellReport owner = null;
-        for (CellReport report : reports) {
-            if (index < report.reserved.length) {
-                reserved += report.reserved[index];
-                idle += Math.max(0, report.borrowed[index] - report.reserved[index]);
-                owner = report.cell == resource.owner() ? report : owner;
-            }
-        }
-        String ownerName = estate.cells().get(resource.owner()).name();
-        if (owner == null) {
-            return new CapacityView.ResourceView(
-                    resource.name(), resource.capacity(), resource.capacity(), reserved, idle, 0, ownerName, false);
-        }
-        long lentOut = owner.loans.stream()
-                .filter(loan -> loan.resource().equals(resource.name()))
-                .mapToLong(CapacityView.LoanView::amount)
-                .sum();
-        long possible = owner.reserved[index] + lentOut;
-        reserved = Math.min(reserved, possible);
-        return new CapacityView.ResourceView(
-                resource.name(),
-                resource.capacity(),
-                owner.capacity[index],
+    /** The reports may be {@code waitedMs} old already, after the wait for a cell that did not answer. */
+    public static CapacityView merge(Estate estate, List<CellReport> reports, long waitedMs) {
+        return new MergedReports(estate, reports, waitedMs).view();
+    }
+
+    /** The core knows nothing of replication, so the replica adds this. */
+    public CellReport withReplicas(List<CapacityView.ReplicaView> states) {
+        return new CellReport(
+                cell,
+                leader,
+                tally,
+                live,
+                waiting,
+                fencedCells,
                 reserved,
-                possible - reserved,
-                owner.price[index],
-                ownerName,
-                owner.reachable[index]);
-    }
-
-    private static CapacityView.CellView cellView(Estate estate, int cell, List<CellReport> reports) {
-        String name = estate.cells().get(cell).name();
-        boolean fenced = reports.stream().anyMatch(report -> report.fencedCells.contains(cell));
-        return reports.stream()
-                .filter(report -> report.cell == cell)
-                .map(report -> new CapacityView.CellView(
-                        name,
-                        report.tally.events(),
-                        true,
-                        report.leader,
-                        fenced,
-                        report.live,
-                        report.waiting,
-                        report.tally.admitted(),
-                        report.tally.rejected()))
-                .findFirst()
-                .orElse(new CapacityView.CellView(name, 0, false, null, fenced, 0, 0, 0, 0));
+                borrowed,
+                capacity,
+                price,
+                reachable,
+                loans,
+                held,
+                usedByOthers,
+                peers,
+                states);
     }
 }

@@ -1,14 +1,42 @@
 package dev.tollgate.model;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The body of {@code GET /v1/capacity}: a view over all cells, not one snapshot. */
-public record CapacityView(List<ResourceView> resources, List<CellView> cells, List<LoanView> loans) {
+public record CapacityView(
+        List<ResourceView> resources, List<CellView> cells, List<LoanView> loans, List<Problem> problems) {
+    public CapacityView {
+        problems = requireNonNullElse(problems, List.of()); // An earlier release sends none.
+    }
+
+    public CapacityView(List<ResourceView> resources, List<CellView> cells, List<LoanView> loans) {
+        this(resources, cells, loans, List.of());
+    }
+
+    /** How far a resource's figures can be relied on. Only its owner knows them all. */
+    public enum Figures {
+        /** The owner has just answered. */
+        @JsonProperty("fresh")
+        FRESH,
+        /** The owner does not answer. They are what another cell last heard from it. */
+        @JsonProperty("old")
+        OLD,
+        /** No cell that answers has heard from the owner. {@code reserved} is only what those cells hold. */
+        @JsonProperty("unknown")
+        UNKNOWN
+    }
+
     /**
-     * What an unreachable cell has borrowed counts as reserved, since nobody can tell that it is not.
+     * One site, link or quota.
      *
      * @param healthy the capacity less a site's unhealthy cores
+     * @param ageS how old the figures are, if they are {@link Figures#OLD}
+     * @param stranded the part of {@code reserved} that is on loan to cells that do not answer. It may well be idle.
+     * @param held what is kept free for waiting queries
      */
     public record ResourceView(
             String name,
@@ -18,7 +46,27 @@ public record CapacityView(List<ResourceView> resources, List<CellView> cells, L
             long lentIdle,
             double price,
             String owner,
-            boolean reachable) {}
+            boolean reachable,
+            Figures figures,
+            @Nullable Double ageS,
+            long stranded,
+            long held) {
+        public ResourceView {
+            figures = requireNonNullElse(figures, reachable ? Figures.FRESH : Figures.UNKNOWN);
+        }
+
+        public ResourceView(
+                String name,
+                long capacity,
+                long healthy,
+                long reserved,
+                long lentIdle,
+                double price,
+                String owner,
+                boolean reachable) {
+            this(name, capacity, healthy, reserved, lentIdle, price, owner, reachable, Figures.FRESH, null, 0, 0);
+        }
+    }
 
     /** The counts are 0 for a cell that is not reachable. Decisions are counted since its founding. */
     public record CellView(
@@ -30,8 +78,26 @@ public record CapacityView(List<ResourceView> resources, List<CellView> cells, L
             long live,
             long waiting,
             long admitted,
-            long rejected) {}
+            long rejected,
+            List<ReplicaView> replicas) {
+        public CellView {
+            replicas = requireNonNullElse(replicas, List.of());
+        }
+    }
 
-    /** What the owner counts as out on loan. */
+    /** A replica, as its cell's leader sees it. */
+    public record ReplicaView(String name, State state) {
+        /** Only a replica that is up helps the cell through the next failure. */
+        public enum State {
+            @JsonProperty("up")
+            UP,
+            @JsonProperty("behind")
+            BEHIND,
+            @JsonProperty("silent")
+            SILENT
+        }
+    }
+
+    /** What the owner counts as out on loan or, if it does not answer, what the borrower counts as held. */
     public record LoanView(String resource, String owner, String borrower, long amount) {}
 }

@@ -111,7 +111,14 @@ public final class Replica implements AutoCloseable {
 
     /** Answers exactly once, maybe on the leader's thread, so {@code reply} must be quick. */
     public void request(Request request, Consumer<Answer> reply) {
-        leaderThread.request(request, reply);
+        leaderThread.request(
+                request, request instanceof Request.Report ? answer -> reply.accept(withReplicas(answer)) : reply);
+    }
+
+    private Answer withReplicas(Answer answer) {
+        return answer instanceof Answer.Reported reported
+                ? new Answer.Reported(reported.report().withReplicas(consensus.replicas()))
+                : answer;
     }
 
     public void receive(Message message) {
@@ -129,6 +136,11 @@ public final class Replica implements AutoCloseable {
     /** Why this replica neither votes nor answers, or null once it has caught up. */
     public @Nullable String obstacle() {
         return consensus.obstacle();
+    }
+
+    /** Whether a stored file is damaged, and not yet replaced. */
+    public boolean isDamaged() {
+        return consensus.isDamaged();
     }
 
     /**

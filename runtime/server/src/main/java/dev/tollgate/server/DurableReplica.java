@@ -47,6 +47,11 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
+    public boolean isDamaged() {
+        return replica.isDamaged();
+    }
+
+    @Override
     public List<Event> events(long after, int limit) {
         return replica.events(after, limit);
     }

@@ -211,6 +211,7 @@ public final class Node implements AutoCloseable {
         if (replica != null) {
             metrics.gauge(
                     "replica_leads", "1 at a cell's leader", () -> config.name().equals(replica.leader()) ? 1 : 0);
+            metrics.gauge("replica_damaged", "1 while a stored file is damaged", () -> replica.isDamaged() ? 1 : 0);
             metrics.gauge("replica_caught_up", "1 once it may vote", () -> replica.obstacle() == null ? 1 : 0);
         }
         if (tls != null) {

@@ -134,8 +134,8 @@ record Explanation(
                     resource.name(),
                     amount == null ? "-" : Wording.amount(resource.name(), amount),
                     Wording.amount(resource.name(), resource.capacity()),
-                    Wording.percent(resource.reserved(), resource.capacity()),
-                    resource.reachable() ? "" : "UNREACHABLE");
+                    Wording.fill(resource),
+                    Wording.caveats(resource));
         }
         return table.lines();
     }

@@ -3,7 +3,9 @@ package dev.tollgate.cli;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.ResourceView;
+import dev.tollgate.model.Problem;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "status",
-        description = "Shows the cells and the fullest sites and links, or the state of some queries.")
+        description = "Shows what is wrong, the cells and the fullest sites and links, or the state of some queries.")
 final class StatusCommand extends ClientCommand {
     private static final int FULLEST = 12;
 
@@ -26,7 +28,7 @@ final class StatusCommand extends ClientCommand {
     @Parameters(paramLabel = "ID", description = "Queries to show, in place of the cluster.")
     List<String> ids = new ArrayList<>();
 
-    @Option(names = "--all", description = "Lists every site and link.")
+    @Option(names = "--all", description = "Lists every problem, site and link.")
     boolean all;
 
     @Option(names = "--json", description = "Prints the capacity view, or each record, as a line of JSON.")
@@ -63,17 +65,19 @@ final class StatusCommand extends ClientCommand {
     }
 
     private List<String> describe(CapacityView view) {
-        TextTable cells = new TextTable("CELL", "STATE", "LEADER", "RUNNING>", "WAITING>");
+        TextTable cells = new TextTable("CELL", "STATE", "LEADER", "REPLICAS UP>", "RUNNING>", "WAITING>");
         for (CapacityView.CellView cell : view.cells()) {
             cells.row(
                     cell.name(),
                     cell.fenced() ? "fenced" : cell.reachable() ? "up" : "UNREACHABLE",
                     cell.leader() == null ? "-" : cell.leader(),
+                    replicasUp(cell),
                     cell.reachable() ? "%,d".formatted(cell.live()) : "?",
                     cell.reachable() ? "%,d".formatted(cell.waiting()) : "?");
         }
         long up = view.cells().stream().filter(CapacityView.CellView::reachable).count();
         List<String> lines = new ArrayList<>(List.of(up + " of " + view.cells().size() + " cells answer."));
+        lines.addAll(problems(view.problems()));
         lines.addAll(cells.lines());
         List<ResourceView> limited = view.resources().stream()
                 .filter(one -> one.capacity() < LIFTED_QUOTA)
@@ -85,6 +89,22 @@ final class StatusCommand extends ClientCommand {
         return lines;
     }
 
+    private static String replicasUp(CapacityView.CellView cell) {
+        long up = cell.replicas().stream()
+                .filter(replica -> replica.state() == CapacityView.ReplicaView.State.UP)
+                .count();
+        return cell.replicas().isEmpty() ? "?" : up + " of " + cell.replicas().size();
+    }
+
+    private List<String> problems(List<Problem> problems) {
+        TextTable table = new TextTable("PROBLEMS");
+        problems.stream().limit(all ? Long.MAX_VALUE : FULLEST).forEach(problem -> table.row(problem.message()));
+        if (!all && problems.size() > FULLEST) {
+            table.row("... and " + (problems.size() - FULLEST) + " more, which --all lists.");
+        }
+        return table.lines();
+    }
+
     private List<String> resources(List<ResourceView> resources) {
         TextTable table = new TextTable("RESOURCE", "FULL>", "RESERVED>", "CAPACITY>", "PRICE>", "");
         resources.stream()
@@ -94,10 +114,10 @@ final class StatusCommand extends ClientCommand {
                 .limit(all ? Long.MAX_VALUE : FULLEST)
                 .forEach(one -> table.row(
                         one.name(),
-                        Wording.percent(one.reserved(), one.capacity()),
-                        Wording.amount(one.name(), one.reserved()),
+                        Wording.fill(one),
+                        one.figures() == Figures.UNKNOWN ? "?" : Wording.amount(one.name(), one.reserved()),
                         Wording.amount(one.name(), one.capacity()),
-                        Wording.number(one.price()),
+                        one.figures() == Figures.UNKNOWN ? "?" : Wording.number(one.price()),
                         trouble(one)));
         return table.lines();
     }
@@ -108,14 +128,6 @@ final class StatusCommand extends ClientCommand {
     }
 
     private static String trouble(ResourceView resource) {
-        if (isClosed(resource)) {
-            return "closed";
-        }
-        if (!resource.reachable()) {
-            return "UNREACHABLE";
-        }
-        return resource.healthy() < resource.capacity()
-                ? Wording.percent(resource.healthy(), resource.capacity()) + " healthy"
-                : "";
+        return isClosed(resource) ? "closed" : Wording.caveats(resource);
     }
 }

@@ -1,6 +1,8 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.CapacityView.Figures;
+import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
@@ -66,6 +68,36 @@ final class Wording {
     static String amount(String resource, long amount) {
         boolean bandwidth = resource.contains(">") || resource.startsWith("bandwidth:");
         return bandwidth ? number(amount / 1e6) + " Gbit/s" : number(amount / 1e3) + " cores";
+    }
+
+    static String fill(ResourceView resource) {
+        return resource.figures() == Figures.UNKNOWN ? "?" : percent(resource.reserved(), resource.capacity());
+    }
+
+    /** All that a reader must know beside a resource's figures. It is empty if they are fresh, and all is well. */
+    static String caveats(ResourceView resource) {
+        List<String> caveats = new ArrayList<>();
+        if (resource.figures() != Figures.FRESH) {
+            String age = resource.ageS() == null ? "unknown" : "as of " + duration(resource.ageS()) + " ago";
+            caveats.add(age + ": " + resource.owner() + " is UNREACHABLE");
+        } else if (!resource.reachable()) {
+            caveats.add("UNREACHABLE");
+        } else if (resource.healthy() < resource.capacity()) {
+            caveats.add(percent(resource.healthy(), resource.capacity()) + " healthy");
+        }
+        if (resource.stranded() > 0) {
+            caveats.add(amount(resource.name(), resource.stranded()) + " stranded");
+        }
+        if (resource.held() > 0) {
+            caveats.add(amount(resource.name(), resource.held()) + " held for waiting queries");
+        }
+        return String.join(", ", caveats);
+    }
+
+    static String duration(double seconds) {
+        return seconds < 120
+                ? Math.round(seconds) + " s"
+                : seconds < 7200 ? Math.round(seconds / 60) + " min" : number(seconds / 3600) + " h";
     }
 
     static String percent(long part, long whole) {

@@ -65,6 +65,8 @@ class WorkersIT {
                 .as("the very next query, which would have fitted")
                 .isInstanceOf(Decision.Rejection.class);
         assertThat(siteA().healthy()).isEqualTo(50_000);
+        assertThat(Launch.onCluster(folder, "status").expect(0))
+                .contains("The site a has lost workers: 50 of 100 cores are healthy.");
         client.complete("running", null);
         client.complete("running", null);
         assertThat(siteA().reserved()).isZero();

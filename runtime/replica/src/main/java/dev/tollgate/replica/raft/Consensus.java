@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.CapacityView;
 import dev.tollgate.replica.refill.CheckpointService;
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
@@ -211,6 +212,11 @@ public final class Consensus implements AutoCloseable {
     public @Nullable String leader() {
         RaftPeerId leader = log.division().getInfo().getLeaderId();
         return leader == null ? null : leader.toString();
+    }
+
+    /** The cell's replicas as this one sees them, or none unless it leads. */
+    public List<CapacityView.ReplicaView> replicas() {
+        return ReplicaStates.of(log.division());
     }
 
     /** Why it neither votes nor answers, or null once it has caught up. */

@@ -182,6 +182,7 @@ public final class Cluster {
     }
 
     private CompletableFuture<CapacityView> gatherCapacity() {
+        long askedAtMs = Monotonic.millis();
         Deadline deadline = Deadline.after(VIEW_TIMEOUT_MS);
         List<CompletableFuture<Answer>> reports = standingCells()
                 .mapToObj(cell -> ask(cell, new Request.Report(), deadline))
@@ -196,7 +197,8 @@ public final class Cluster {
                                         .map(CompletableFuture::join)
                                         .filter(Answer.Reported.class::isInstance)
                                         .map(answer -> ((Answer.Reported) answer).report())
-                                        .toList()));
+                                        .toList(),
+                                Monotonic.millis() - askedAtMs));
     }
 
     private void learn(int cell, Answer answer) {

@@ -24,6 +24,11 @@ public interface LocalReplica extends AutoCloseable {
     @Nullable
     String obstacle();
 
+    /** Whether a stored file is damaged, and not yet replaced. */
+    default boolean isDamaged() {
+        return false;
+    }
+
     List<Event> events(long after, int limit);
 
     void readdress(NodeConfig config);

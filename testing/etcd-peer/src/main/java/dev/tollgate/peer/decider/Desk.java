@@ -130,6 +130,10 @@ final class Desk implements AutoCloseable {
                         .mapToDouble(resource -> pricing.price(resource, usage))
                         .toArray(),
                 usage.reachable.clone(),
+                List.of(),
+                byResource(resource -> 0),
+                byResource(resource -> 0),
+                List.of(),
                 List.of());
     }
 
