@@ -11,6 +11,7 @@ import dev.tollgate.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Answers operators: the cell's report, changes of topology, and fences. */
@@ -21,12 +22,12 @@ final class AdminHandler {
     private final LeaderContext term;
     private final ResourceStates stocks;
     private final Exchange exchange;
-    private final WaitingRoom waitingRoom;
+    private final IntSupplier undecided;
 
-    AdminHandler(LeaderContext term, Exchange exchange, WaitingRoom waitingRoom) {
+    AdminHandler(LeaderContext term, Exchange exchange, IntSupplier undecided) {
         this.term = term;
         this.exchange = exchange;
-        this.waitingRoom = waitingRoom;
+        this.undecided = undecided;
         stocks = term.stocks();
     }
 
@@ -136,7 +137,7 @@ final class AdminHandler {
                 term.node(),
                 books.tally(),
                 books.liveLeases(),
-                waitingRoom.size(),
+                undecided.getAsInt(),
                 exchange.fencedCells(),
                 books.reserved(),
                 borrowed,

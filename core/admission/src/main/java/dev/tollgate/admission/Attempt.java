@@ -7,8 +7,31 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A query on its way to a decision. A retry under the same ID joins it. */
+/** A query on its way to a decision. A retry under the same ID joins it. Only {@link Pipeline} changes its state. */
 final class Attempt {
+    /** Every road starts from {@code PLANNING}, and leads back to it or to the end. */
+    enum State {
+        /** In the {@link Intake}, or being planned. */
+        PLANNING,
+        /** Booked, while its probes and loans come in. */
+        SECURING,
+        /** In the {@link WaitingRoom}. */
+        WAITING,
+        /** Its decision is on the way through the log. */
+        COMMITTING,
+        /** Answered and forgotten. A cancellation leads here from any state. */
+        DONE;
+
+        boolean leadsTo(State next) {
+            return switch (this) {
+                case PLANNING -> next != PLANNING;
+                case SECURING -> next == COMMITTING || next == PLANNING || next == DONE;
+                case WAITING, COMMITTING -> next == PLANNING || next == DONE;
+                case DONE -> false;
+            };
+        }
+    }
+
     /** One request that waits for the decision. */
     static final class Caller {
         final Query query;
@@ -35,42 +58,63 @@ final class Attempt {
     final double value;
     /** A stamp: only a later probe proves anything for this query. */
     final long arrivedAt;
-    /** When it stops waiting for room. */
+    /** When its {@code max_wait_s} is over. */
     final long waitsUntil;
+    /** A quote is planned like any query, and then only answered. */
+    final boolean isQuote;
 
     final List<Caller> callers = new ArrayList<>(1);
 
-    /** When it joined the line for its first plan. */
-    long queuedAt;
-    /** When it stops waiting for probes and loans. It is set by the first plan at the latest. */
+    /** How long it is expected to run. */
+    double expectedS;
+    /** The core-seconds that it takes for each unit of its value. */
+    double bulk;
+    /** When it stops waiting for probes and loans. The first plan sets it. */
     long deadline = Timeline.NEVER;
-    /** See {@link SecondLooks}. */
-    long secondLookUntil = Timeline.LONG_AGO;
     /** Plans that have fallen through since it last waited. */
     int failedPlans;
-    /** Why the last of those did. */
+    /** Why it was last refused, or why its last plan fell through. */
     Decision.@Nullable Rejection lastSetback;
     /** How often it has gone to the waiting room. */
-    int looks;
-    /** Those of its stay in the waiting room. Cancelled, they no longer keep the query in memory. */
-    List<Timeline.Timeout> naps = List.of();
-    /** The stocks of which room is held for it. */
-    final List<ResourceState> holds = new ArrayList<>(0);
+    int waits;
+    /** How long its last plan took. */
+    long planningTime;
+    /** The value that others are thought to have lost to room that was held for it. */
+    double holdingCost;
 
     @Nullable
     Booking booking;
 
-    boolean planned;
-    boolean decided;
+    private State state = State.PLANNING;
 
-    Attempt(Query query, double value, long arrivedAt) {
+    Attempt(Query query, double value, double maxWaitS, long arrivedAt, boolean isQuote) {
         this.query = query;
         this.value = value;
         this.arrivedAt = arrivedAt;
-        waitsUntil = arrivedAt + (long) (query.maxWaitS() * Timeline.SECOND);
+        this.isQuote = isQuote;
+        waitsUntil = arrivedAt + (long) (maxWaitS * Timeline.SECOND);
+    }
+
+    boolean is(State wanted) {
+        return state == wanted;
+    }
+
+    void moveTo(State next) {
+        if (!state.leadsTo(next)) {
+            throw new IllegalStateException(query.id() + " cannot go from " + state + " to " + next);
+        }
+        state = next;
+    }
+
+    boolean mayWait() {
+        return waitsUntil > arrivedAt;
+    }
+
+    boolean wasPlanned() {
+        return deadline != Timeline.NEVER;
     }
 
     boolean admissionProposed() {
-        return booking != null && !booking.open;
+        return state == State.COMMITTING && booking != null;
     }
 }

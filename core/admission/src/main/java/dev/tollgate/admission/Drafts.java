@@ -1,13 +1,15 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,21 +31,40 @@ final class Drafts {
     private static final double MOST_OF_FREE = 0.25;
 
     /** @param claims null for a refusal */
-    record Draft(Verdict verdict, @Nullable Claims claims) {}
+    record Draft(Verdict verdict, @Nullable Claims claims) {
+        static Draft refusing(Decision.Rejection refusal) {
+            return new Draft(new Verdict.Refuse(refusal), null);
+        }
+
+        static Draft of(Estate estate, Query query, Verdict verdict) {
+            return new Draft(
+                    verdict,
+                    verdict instanceof Verdict.Place place
+                            ? Claims.of(
+                                    estate,
+                                    query.tenant(),
+                                    place.admission().placement().reserved())
+                            : null);
+        }
+    }
 
     private final LeaderContext term;
     private final ResourceStates stocks;
-    private final ToDoubleFunction<Attempt> values;
     private final List<Planner> planners = new ArrayList<>();
-    private final long[] freeWhenDrafted;
-    private final double mostCores;
+    private long[] freeWhenDrafted = {};
+    private double mostCores;
+    private int generation = -1;
     private @Nullable Draft[] drafts = new Draft[0];
 
-    /** It serves one version of the estate. */
-    Drafts(LeaderContext term, ToDoubleFunction<Attempt> values) {
-        this.values = values;
+    Drafts(LeaderContext term) {
         this.term = term;
         stocks = term.stocks();
+    }
+
+    /** The estate or the prices have been replaced. */
+    private void startAfresh() {
+        generation = term.pricing().generation();
+        planners.clear();
         freeWhenDrafted = new long[stocks.count()];
         mostCores = MOST_OF_ESTATE
                 * IntStream.range(0, stocks.count())
@@ -56,6 +77,9 @@ final class Drafts {
 
     /** Drafts the leading attempts, if that pays, and forgets earlier drafts. */
     void make(List<Attempt> due) {
+        if (generation != term.pricing().generation()) {
+            startAfresh();
+        }
         int count = smallAndNew(due);
         drafts = new Draft[count < FEWEST ? 0 : count];
         if (drafts.length == 0) {
@@ -68,7 +92,8 @@ final class Drafts {
             planners.add(term.pricing().newPlanner());
         }
         List<IntConsumer> hands = new ArrayList<>();
-        planners.forEach(planner -> hands.add(place -> drafts[place] = draft(planner, due.get(place))));
+        long turnEnds = term.outbox().stopwatch() + Intake.TURN;
+        planners.forEach(planner -> hands.add(place -> drafts[place] = draft(planner, due.get(place), turnEnds)));
         term.outbox().sideBySide(count, hands);
     }
 
@@ -94,7 +119,7 @@ final class Drafts {
         for (double cores = 0; count < due.size(); count++) {
             cores += due.get(count).query.cores();
             if (cores > mostCores
-                    || due.get(count).looks > 0
+                    || due.get(count).waits > 0
                     || due.get(count).query.replaces() != null) {
                 break;
             }
@@ -102,15 +127,18 @@ final class Drafts {
         return count;
     }
 
-    private Draft draft(Planner planner, Attempt attempt) {
-        Verdict verdict = planner.plan(attempt.query, values.applyAsDouble(attempt), stocks);
-        return new Draft(
-                verdict,
-                verdict instanceof Verdict.Place place
-                        ? Claims.of(
-                                stocks.estate(),
-                                attempt.query.tenant(),
-                                place.admission().placement().reserved())
-                        : null);
+    /** Null if the turn is over, or on a fault: the query is then planned by itself, where faults are dealt with. */
+    private @Nullable Draft draft(Planner planner, Attempt attempt, long turnEnds) {
+        long before = term.outbox().stopwatch();
+        if (before > turnEnds) {
+            return null;
+        }
+        try {
+            Verdict verdict = planner.plan(attempt.query, attempt.value, stocks);
+            attempt.planningTime = term.outbox().stopwatch() - before;
+            return Draft.of(stocks.estate(), attempt.query, verdict);
+        } catch (RuntimeException fault) {
+            return null;
+        }
     }
 }

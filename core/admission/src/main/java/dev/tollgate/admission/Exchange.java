@@ -83,9 +83,9 @@ final class Exchange {
     boolean sweep() {
         boolean reclaiming = false;
         for (Peer peer : peers) {
-            if (!peer.silent && time.now() - peer.heardAt > term.patience().limit()) {
+            if (!peer.silent && time.now() - peer.heardAt > term.timeouts().silenceLimit()) {
                 peer.silent = true;
-                term.patience().somethingFellSilent();
+                term.timeouts().cellFellSilent();
                 lender.fellSilent();
             }
             if (peer.silent) {

@@ -1,14 +1,12 @@
 package dev.tollgate.admission;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.ledger.Applied;
-import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Entry;
-import dev.tollgate.model.Decision;
 import dev.tollgate.placement.Policy;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +17,7 @@ public final class Leader {
     static final Answer RESIGNED = new Answer.Unavailable("The cell is changing its leader.");
 
     public static final Answer OVERLOADED =
-            new Answer.Overloaded("The cell has more queries than it can decide in time.");
+            new Answer.Overloaded("The cell has more queries from this tenant than it can decide in time.");
 
     private static final long SWEEP_PERIOD = 100 * Timeline.MILLISECOND;
 
@@ -49,7 +47,7 @@ public final class Leader {
         frontDesk = new QueryHandler(term, decisions);
         pipeline = frontDesk.pipeline();
         exchange = new Exchange(term);
-        backOffice = new AdminHandler(term, exchange, pipeline.waitingRoom());
+        backOffice = new AdminHandler(term, exchange, frontDesk::undecidedCount);
         leaseClock = new LeaseClock(term);
         promises = new Promises(term);
         notebook = new PriceCheckpoint(term, opening.notes());
@@ -108,19 +106,13 @@ public final class Leader {
     public void applied(Applied applied, long nowMicros) {
         time.moveTo(nowMicros);
         if (stocks.takeUp(applied.books())) {
-            term.patience().takeUp(stocks.estate());
-            pipeline.takeUpEstate();
+            term.timeouts().takeUp(stocks.estate());
+            term.pricing().amend(stocks.estate());
         }
         term.leases().add(applied);
         term.proposals().applied(applied);
         term.leases().removeReleased(applied);
-        for (Decided ended : applied.released()) {
-            term.pricing()
-                    .released(
-                            requireNonNull(ended.query()),
-                            ((Decision.Admission) ended.decision()).placement(),
-                            time.nowS());
-        }
+        applied.released().forEach(pipeline::released);
     }
 
     /**
@@ -150,9 +142,14 @@ public final class Leader {
         return backOffice.cellReport();
     }
 
-    /** Whether it would refuse a new query now, which whoever feeds it can do more cheaply. */
-    public boolean overloaded() {
-        return pipeline.overloaded();
+    /** The queries that wait for room, the oldest first. Like {@link #peek}, it has no effect. */
+    public List<WaitingQuery> waiting() {
+        return pipeline.waitingRoom().list();
+    }
+
+    /** Those whose new queries it would refuse now, which whoever feeds it can do more cheaply. */
+    public Set<String> overloadedTenants() {
+        return pipeline.overloadedTenants();
     }
 
     /** Tells every open request to try again. The leader must not be used afterwards. */
@@ -181,8 +178,7 @@ public final class Leader {
     }
 
     private void sweep() {
-        term.patience().review(SWEEP_PERIOD, pipeline.queueDelay(), stocks);
-        pipeline.proofs().sweep();
+        pipeline.sweep(SWEEP_PERIOD);
         promises.sweep();
         reclaiming = exchange.sweep();
         term.pricing().advance(stocks, time.nowS());

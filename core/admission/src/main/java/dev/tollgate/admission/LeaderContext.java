@@ -3,7 +3,6 @@ package dev.tollgate.admission;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.placement.Policy;
-import dev.tollgate.placement.Pricing;
 
 /** What all parts of a leader share during one spell of leadership. It is thrown away with the leader. */
 record LeaderContext(
@@ -13,8 +12,8 @@ record LeaderContext(
         ResourceStates stocks,
         LiveLeases leases,
         Proposals proposals,
-        Patience patience,
-        Pricing pricing,
+        TimeoutPolicy timeouts,
+        GuardedPricing pricing,
         Outbox outbox) {
     static LeaderContext open(Applied opening, String node, Policy policy, Outbox outbox, long now) {
         LedgerView books = opening.books();
@@ -28,8 +27,8 @@ record LeaderContext(
                 stocks,
                 new LiveLeases(opening),
                 new Proposals(opening.epoch(), time, stocks, outbox),
-                new Patience(books, time),
-                policy.start(books.estate(), books.cell()),
+                new TimeoutPolicy(stocks, time),
+                new GuardedPricing(policy, books.estate(), books.cell(), outbox),
                 outbox);
     }
 

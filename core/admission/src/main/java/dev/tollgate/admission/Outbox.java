@@ -19,6 +19,16 @@ public interface Outbox {
     /** To an agent of that site. */
     void sendToSite(String site, Message.Probe probe);
 
+    /** Reports a fault in a plan or a price, which the leader has survived. */
+    default void fault(String what, RuntimeException cause) {
+        throw new IllegalStateException(what, cause);
+    }
+
+    /** Microseconds of real time, read on any thread. It only shares out planning time, and in virtual time it stands still. */
+    default long stopwatch() {
+        return 0;
+    }
+
     /**
      * The one call that waits: it gives each number below {@code pieces} to one of the hands. They only compute, so they
      * may work at once, but each on one piece at a time.

@@ -1,140 +1,217 @@
 package dev.tollgate.admission;
 
-import static java.util.Objects.requireNonNull;
+import static dev.tollgate.admission.Attempt.State.COMMITTING;
+import static dev.tollgate.admission.Attempt.State.DONE;
+import static dev.tollgate.admission.Attempt.State.PLANNING;
+import static dev.tollgate.admission.Attempt.State.SECURING;
+import static dev.tollgate.admission.Attempt.State.WAITING;
 
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.model.TenantLimit;
-import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each attempt from its plan, through proofs and loans, to a proposed decision. */
+/**
+ * The life of a query. Every change of an {@link Attempt.State} is made here, and every deadline is {@link TimeoutPolicy}'s.
+ *
+ * <pre>
+ *              +-- 2. book --> SECURING -- 3. propose --+
+ * PLANNING ----+-- 4. wait --> WAITING                  +--> COMMITTING --> DONE
+ *  1. plan     +-- 5. reject ---------------------------+
+ * </pre>
+ *
+ * A booking that falls through, a wait that ends and an admission that the ledger refuses all lead back to PLANNING.
+ */
 final class Pipeline implements Booking.Listener {
-    /** How long one plan may take to secure. With the trip and the commit, a decision is within 2 s of max_wait_s. */
-    static final long SECURING_TIME = 1500 * Timeline.MILLISECOND;
+    /** How an attempt ends. */
+    interface Listener {
+        void decided(Outcome.Found found);
 
-    private static final int MAX_FAILED_PLANS = 4;
-    /** Planning yields after this many inputs, so that renewals and echoes do not wait behind a backlog. */
-    private static final int INPUTS_PER_TURN = 512;
-    /** A turn takes fewer woken queries, so that new ones do not wait behind those. */
-    private static final int WEIGHT_OF_WOKEN = 64;
+        /** It gets this answer, and nothing of it was proposed. */
+        void dismissed(Attempt attempt, Answer answer);
+    }
+
+    /** A turn plans few waiting queries, so that new ones do not wait behind those. */
+    private static final int WAITERS_PER_TURN = 8;
+
+    /** Waiting queries that are slow to plan get a quarter of the leader's time. */
+    private static final int REST_PER_PLANNING_TIME = 3;
+
+    /** Fewer queries than this are planned in the order in which they came. */
+    private static final int CROWD = 8;
+
+    /** Of a crowd that comes together, those that take least for their value have the room first. */
+    private static final Comparator<Attempt> LEAST_BULKY = Comparator.comparingDouble(attempt -> attempt.bulk);
 
     private final LeaderContext term;
     private final ResourceStates stocks;
     private final Timeline time;
-    private final Consumer<Outcome.Found> onDecided;
-    private final Consumer<Attempt> onShed;
+    private final TimeoutPolicy timeouts;
+    private final GuardedPricing pricing;
+    private final Listener listener;
     private final Intake intake;
+    private final Drafts drafts;
+    private final RunningQueries running;
+    private final Holds holds;
     private final WaitingRoom waitingRoom;
-    private final Seniority seniority = new Seniority();
-    private final SecondLooks secondLooks = new SecondLooks();
+    private final CheaperLater cheaperLater;
     private final Earmarks earmarks;
     private final Takeovers takeovers;
+    private final StallDetector stalls;
     private final ProofOfLife proofs;
     private final Deque<Booking> secured = new ArrayDeque<>();
-    private Planner planner;
-    private Drafts drafts;
+    private long waitersRestUntil = Timeline.LONG_AGO;
 
-    Pipeline(LeaderContext term, Consumer<Outcome.Found> onDecided, Consumer<Attempt> onShed) {
+    Pipeline(LeaderContext term, Listener listener) {
         this.term = term;
-        this.onDecided = onDecided;
-        this.onShed = onShed;
+        this.listener = listener;
         stocks = term.stocks();
         time = term.time();
-        intake = new Intake(term);
-        waitingRoom = new WaitingRoom(term, intake);
+        timeouts = term.timeouts();
+        pricing = term.pricing();
+        intake = new Intake(time);
+        drafts = new Drafts(term);
+        running = new RunningQueries(time);
+        holds = new Holds(term, running);
+        waitingRoom = new WaitingRoom(term, running, holds, this::timeIsUp);
+        cheaperLater = new CheaperLater(term, running);
         earmarks = new Earmarks(stocks, time, this);
         takeovers = new Takeovers(term);
-        proofs = new ProofOfLife(term, this);
-        planner = term.pricing().newPlanner();
-        drafts = new Drafts(term, this::valueNow);
+        stalls = new StallDetector(term);
+        proofs = new ProofOfLife(term, stalls, this);
+        ageDemand();
     }
 
-    ProofOfLife proofs() {
-        return proofs;
+    void start(Attempt attempt) {
+        if (!attempt.isQuote) {
+            pricing.offered(attempt.query, attempt.value, time.nowS());
+        }
+        attempt.expectedS = pricing.expectedS(attempt.query);
+        attempt.bulk = attempt.query.cores() * attempt.expectedS / attempt.value;
+        intake.add(attempt);
     }
 
-    WaitingRoom waitingRoom() {
-        return waitingRoom;
+    /** One turn of planning: new queries in fair order, and then some that have waited. */
+    void planSome() {
+        if (!intake.isEmpty() && !term.proposals().backedUp()) {
+            planArrivals(intake.takeTurn());
+        }
+        if (waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
+            planWaiters();
+        }
     }
 
-    boolean overloaded() {
-        return intake.overloaded();
+    /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
+    private void plan(Attempt attempt, Drafts.@Nullable Draft draft) {
+        Query query = attempt.query;
+        double threshold = holds.thresholdOf(attempt);
+        holds.giveBack(attempt);
+        Drafts.Draft plan = draft != null ? draft : planNow(query, threshold);
+        if (plan.verdict() instanceof Verdict.Refuse refuse
+                && !attempt.isQuote
+                && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
+            plan = planNow(query, threshold);
+        }
+        if (attempt.isQuote) {
+            dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
+            return;
+        }
+        if (!attempt.wasPlanned()) {
+            noteFirstPlan(attempt, plan);
+        }
+        if (plan.verdict() instanceof Verdict.Place place) {
+            Decision.Rejection cheaper =
+                    cheaperLater.worthWaitingFor(attempt, place.admission().placement());
+            if (cheaper == null) {
+                book(attempt, place.admission(), Objects.requireNonNull(plan.claims()));
+            } else {
+                await(attempt, cheaper, CheaperLater.givesUpAt(attempt));
+            }
+        } else {
+            waitOrReject(attempt, ((Verdict.Refuse) plan.verdict()).rejection());
+        }
     }
 
-    long queueDelay() {
-        return intake.delay();
+    /** Step 2. Counts the placement against the room at once, and sends for its probes and loans. */
+    private void book(Attempt attempt, Decision.Admission admission, Claims claims) {
+        attempt.moveTo(SECURING);
+        // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
+        long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
+        Booking booking = new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), provenSince);
+        attempt.booking = booking;
+        running.add(attempt.query, claims, attempt.expectedS);
+        timeouts.foundRoom(attempt);
+        earmarks.book(booking);
+        proofs.require(booking);
+        if (booking.missing == 0) {
+            secured(booking);
+        }
+        // With less time than a silence takes, it may fail with nothing silent. The last setback is then the cause.
+        long timeLeft = timeouts.timeToSecure(attempt);
+        Decision.Rejection cause =
+                timeLeft < timeouts.silenceLimit() && attempt.failedPlans > 0 ? attempt.lastSetback : null;
+        booking.timeout = time.timeout(time.now() + timeLeft, () -> timeOut(booking, cause));
     }
 
-    void takeUpEstate() {
-        term.pricing().amend(stocks.estate());
-        planner = term.pricing().newPlanner();
-        drafts = new Drafts(term, this::valueNow);
-    }
-
-    Attempt start(Query query) {
-        Attempt attempt = new Attempt(query, valueOf(query), time.stamp());
-        term.pricing().offered(query, attempt.value, time.nowS());
-        seniority.offered(query);
-        secondLooks.arrived(attempt);
-        intake.arrived(attempt);
-        return attempt;
-    }
-
-    /** The ID has its decision, whether from this attempt or from a cancellation. */
-    void finish(Attempt attempt) {
-        attempt.decided = true;
-        waitingRoom.leave(attempt);
-        dropBooking(attempt);
-    }
-
-    Decision quote(Query query) {
-        Verdict verdict = planNow(query, valueOf(query));
-        return verdict instanceof Verdict.Place place ? place.admission() : ((Verdict.Refuse) verdict).rejection();
-    }
-
-    /** Lets bookings and waiting queries react to a change of the stock. */
-    void review(ResourceState stock) {
-        earmarks.review(stock);
-        waitingRoom.review(stock);
-    }
-
-    /** Bookings wait here and not in a gathering batch, so that no pause falls between their last check and the log. */
+    /** Step 3. Bookings wait here and not in a gathering batch, so no pause falls between their last check and the log. */
     void proposeSecured() {
         while (!secured.isEmpty() && term.proposals().gathersUntil() <= time.now()) {
             Booking booking = secured.remove();
             if (booking.open && stillGood(booking)) {
                 booking.open = false;
+                booking.attempt.moveTo(COMMITTING);
                 term.proposals()
                         .add(
                                 new Entry.Admit(booking.attempt.query, booking.admission),
-                                outcome -> admitted(booking, outcome));
+                                outcome -> committed(booking, outcome));
             }
         }
     }
 
-    void planSome() {
-        List<Attempt> due = takeDue();
-        drafts.make(due);
-        for (int place = 0; place < due.size(); place++) {
-            plan(due.get(place), drafts.standing(place));
+    /** Steps 4 and 5. A refusal is final once the query has no time left, unless this leader's load may be its cause. */
+    private void waitOrReject(Attempt attempt, Decision.Rejection refusal) {
+        long finalAt = timeouts.finalAt(attempt, refusal);
+        if (finalAt > time.now()) {
+            await(attempt, refusal, finalAt);
+        } else if (refusal.reason().equals(Reasons.UNREACHABLE) && stalls.doubts(refusal)) {
+            dismiss(attempt, Leader.OVERLOADED);
+        } else {
+            attempt.moveTo(COMMITTING);
+            pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
+            term.proposals()
+                    .add(
+                            new Entry.Reject(attempt.query, refusal),
+                            outcome -> listener.decided((Outcome.Found) outcome));
         }
     }
 
-    long nextDue() {
-        long proposal = secured.isEmpty() ? Timeline.NEVER : term.proposals().gathersUntil();
-        long plan = term.proposals().backedUp() ? Timeline.NEVER : intake.nextDue();
-        return Math.min(proofs.nextRound(), Math.min(proposal, plan));
+    private void await(Attempt attempt, Decision.Rejection refusal, long until) {
+        attempt.moveTo(WAITING);
+        attempt.waits++;
+        attempt.failedPlans = 0;
+        attempt.lastSetback = refusal;
+        waitingRoom.add(attempt, refusal, until);
+    }
+
+    private void timeIsUp(Attempt attempt) {
+        wake(attempt);
+        intake.add(attempt);
+    }
+
+    private void wake(Attempt attempt) {
+        waitingRoom.remove(attempt);
+        attempt.moveTo(PLANNING);
     }
 
     @Override
@@ -145,77 +222,180 @@ final class Pipeline implements Booking.Listener {
     @Override
     public void failed(Booking booking, ResourceState stock) {
         if (booking.open) {
-            dropBooking(booking.attempt);
-            retry(booking.attempt, Refusals.lost(booking, stock));
+            fallThrough(booking.attempt, Refusals.lost(booking, stock));
         }
     }
 
-    private List<Attempt> takeDue() {
-        List<Attempt> due = new ArrayList<>();
-        for (int inputs = 0; inputs < INPUTS_PER_TURN && !term.proposals().backedUp(); ) {
-            Attempt attempt = intake.next();
+    private void timeOut(Booking booking, Decision.@Nullable Rejection cause) {
+        if (booking.open) {
+            fallThrough(booking.attempt, cause != null ? cause : Refusals.timedOut(booking));
+        }
+    }
+
+    private void committed(Booking booking, Outcome outcome) {
+        Attempt attempt = booking.attempt;
+        if (outcome instanceof Outcome.Found found) {
+            if (found.first()) {
+                dropBooking(attempt);
+                pricing.admitted(attempt.query, booking.admission.placement(), time.nowS());
+            }
+            listener.decided(found);
+        } else if (!attempt.is(DONE)) {
+            fallThrough(attempt, Refusals.overtaken(booking));
+        }
+    }
+
+    private void fallThrough(Attempt attempt, Decision.Rejection cause) {
+        abandonBooking(attempt);
+        attempt.moveTo(PLANNING);
+        attempt.failedPlans++;
+        attempt.lastSetback = cause;
+        if (timeouts.mayPlanAgain(attempt)) {
+            intake.add(attempt);
+        } else {
+            waitOrReject(attempt, cause);
+        }
+    }
+
+    private void dismiss(Attempt attempt, Answer answer) {
+        finish(attempt);
+        listener.dismissed(attempt, answer);
+    }
+
+    /** The ID has its decision, whether from this attempt or from a cancellation. */
+    void finish(Attempt attempt) {
+        if (attempt.waits > 0) {
+            waitingRoom.remove(attempt);
+            holds.giveBack(attempt);
+        }
+        abandonBooking(attempt);
+        attempt.moveTo(DONE);
+    }
+
+    void released(Decided ended) {
+        Query query = Objects.requireNonNull(ended.query());
+        running.remove(query.id());
+        pricing.released(query, ((Decision.Admission) ended.decision()).placement(), time.nowS());
+    }
+
+    /** Lets bookings and waiting queries react to a change of the resource. */
+    void review(ResourceState stock) {
+        earmarks.review(stock);
+        waitingRoom.review(stock);
+    }
+
+    void sweep(long period) {
+        stalls.review(period, intake.longestDelay());
+        proofs.sweep();
+    }
+
+    long nextDue() {
+        long proposal = secured.isEmpty() ? Timeline.NEVER : term.proposals().gathersUntil();
+        long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
+        long plan = term.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
+        return Math.min(proofs.nextRound(), Math.min(proposal, plan));
+    }
+
+    ProofOfLife proofs() {
+        return proofs;
+    }
+
+    WaitingRoom waitingRoom() {
+        return waitingRoom;
+    }
+
+    boolean isOverloaded(String tenant) {
+        return intake.isOverloaded(tenant);
+    }
+
+    Set<String> overloadedTenants() {
+        return intake.overloadedTenants();
+    }
+
+    private void planArrivals(List<Attempt> due) {
+        due.removeIf(attempt -> attempt.is(DONE));
+        if (due.size() >= CROWD) {
+            due.sort(LEAST_BULKY);
+        }
+        long turnEnds = term.outbox().stopwatch() + Intake.TURN;
+        drafts.make(due);
+        long before = term.outbox().stopwatch();
+        for (int place = 0; place < due.size(); place++) {
+            Attempt attempt = due.get(place);
+            Drafts.Draft draft = drafts.standing(place);
+            if (draft == null && place > 0 && before > turnEnds) {
+                intake.putBack(due.subList(place, due.size()));
+                return;
+            }
+            long drafting = draft == null ? 0 : attempt.planningTime;
+            plan(attempt, draft == null ? null : checked(attempt.query, draft));
+            long after = term.outbox().stopwatch();
+            attempt.planningTime = drafting + after - before;
+            intake.planned(attempt, attempt.planningTime);
+            before = after;
+        }
+    }
+
+    /** One at a time, so that each sees what those before it have left. */
+    private void planWaiters() {
+        long took = 0;
+        for (int planned = 0; planned < WAITERS_PER_TURN && took < Intake.TURN; planned++) {
+            Attempt attempt = term.proposals().backedUp() ? null : waitingRoom.next();
             if (attempt == null) {
                 break;
             }
-            if (!attempt.decided) {
-                inputs += attempt.query.inputs().size() * (attempt.looks == 0 ? 1 : WEIGHT_OF_WOKEN);
-                due.add(attempt);
+            long before = term.outbox().stopwatch();
+            wake(attempt);
+            plan(attempt, null);
+            attempt.planningTime = term.outbox().stopwatch() - before;
+            took += attempt.planningTime;
+        }
+        waitersRestUntil = time.now() + (took < Intake.TURN ? 0 : REST_PER_PLANNING_TIME * took);
+    }
+
+    private Drafts.Draft planNow(Query query, double threshold) {
+        return takeovers.plan(
+                query,
+                () -> checked(query, Drafts.Draft.of(stocks.estate(), query, pricing.plan(query, threshold, stocks))));
+    }
+
+    /** Adds what the planner does not see: quotas, and cells that do not answer. */
+    private Drafts.Draft checked(Query query, Drafts.Draft draft) {
+        Decision.Rejection refusal;
+        if (draft.verdict() instanceof Verdict.Refuse refuse) {
+            refusal = Refusals.blameSilentOwner(
+                    query, Refusals.blameCoreQuota(query, refuse.rejection(), stocks), stocks);
+        } else if (draft.claims() == null) {
+            refusal = Refusals.plannerFailed(query);
+        } else {
+            refusal = Refusals.overQuota(query, draft.claims(), stocks);
+        }
+        return refusal == null ? draft : Drafts.Draft.refusing(refusal);
+    }
+
+    private void noteFirstPlan(Attempt attempt, Drafts.Draft plan) {
+        attempt.deadline = timeouts.deadlineOf(attempt);
+        pricing.planned(attempt.query, attempt.value, plan.verdict(), time.nowS());
+        Claims claims = plan.claims();
+        for (int claim = 0; claims != null && claim < claims.size(); claim++) {
+            stocks.get(claims.resources()[claim]).demand.add(attempt.value, claims.amounts()[claim], attempt.expectedS);
+        }
+        if (plan.verdict() instanceof Verdict.Refuse refuse
+                && refuse.rejection().retryable()
+                && !attempt.mayWait()) {
+            for (Decision.Blocker blocker : refuse.rejection().blockedBy()) {
+                stocks.named(blocker.resource()).demand.add(attempt.value, blocker.needed(), attempt.expectedS);
             }
         }
-        return due;
     }
 
-    private void plan(Attempt attempt, Drafts.@Nullable Draft draft) {
-        if (attempt.deadline == Timeline.NEVER) {
-            attempt.deadline = Math.max(attempt.waitsUntil, time.now()) + SECURING_TIME;
-        }
-        waitingRoom.leave(attempt);
-        Verdict verdict =
-                draft != null ? advise(attempt.query, draft.verdict()) : planNow(attempt.query, valueNow(attempt));
-        if (!attempt.planned) {
-            attempt.planned = true;
-            term.pricing().planned(attempt.query, attempt.value, verdict, time.nowS());
-        }
-        if (verdict instanceof Verdict.Place place) {
-            Claims drafted = draft == null ? null : draft.claims();
-            book(attempt, place.admission(), drafted != null ? drafted : claimsOf(attempt.query, place.admission()));
-        } else {
-            waitOrReject(attempt, ((Verdict.Refuse) verdict).rejection());
-        }
-    }
-
-    private Verdict planNow(Query query, double value) {
-        return takeovers.plan(query, () -> advise(query, planner.plan(query, value, stocks)));
-    }
-
-    private Verdict advise(Query query, Verdict verdict) {
-        if (verdict instanceof Verdict.Refuse refuse) {
-            Decision.Rejection refusal = Refusals.blameCoreQuota(query, refuse.rejection(), stocks);
-            return new Verdict.Refuse(Refusals.blameSilentOwner(query, refusal, stocks));
-        }
-        Decision.Rejection overQuota = stocks.estate().limitOf(query.tenant()) == null
-                ? null
-                : Refusals.overQuota(query, claimsOf(query, ((Verdict.Place) verdict).admission()), stocks);
-        return overQuota == null ? verdict : new Verdict.Refuse(overQuota);
-    }
-
-    /** A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take. */
-    private void book(Attempt attempt, Decision.Admission admission, Claims claims) {
-        long provenSince = Math.max(attempt.arrivedAt, time.now() + SECURING_TIME - ProofOfLife.MAX_AGE);
-        Booking booking = new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), provenSince);
-        attempt.booking = booking;
-        earmarks.book(booking);
-        proofs.require(booking);
-        if (booking.missing == 0) {
-            secured(booking);
-        }
-        // A woken query may have stood in line past its deadline, and still deserves the time for one probe.
-        long timeLeft = Math.max(
-                attempt.deadline - time.now(),
-                attempt.failedPlans == 0 ? term.patience().limit() : 0);
-        // A plan that gets less than that may fail with nothing silent. The cause is then what the last plan fell to.
-        Decision.Rejection cause = timeLeft < term.patience().limit() ? attempt.lastSetback : null;
-        booking.timeout = time.timeout(time.now() + Math.min(SECURING_TIME, timeLeft), () -> timeOut(booking, cause));
+    private void ageDemand() {
+        time.at(time.now() + Timeline.SECOND, () -> {
+            for (int resource = 0; resource < stocks.count(); resource++) {
+                stocks.get(resource).demand.age();
+            }
+            ageDemand();
+        });
     }
 
     private boolean stillGood(Booking booking) {
@@ -230,55 +410,10 @@ final class Pipeline implements Booking.Listener {
         return booking.open;
     }
 
-    private void timeOut(Booking booking, Decision.@Nullable Rejection cause) {
-        if (booking.open) {
-            dropBooking(booking.attempt);
-            retry(booking.attempt, cause != null ? cause : Refusals.timedOut(booking));
-        }
-    }
-
-    private void admitted(Booking booking, Outcome outcome) {
-        Attempt attempt = booking.attempt;
-        dropBooking(attempt);
-        if (outcome instanceof Outcome.Found found) {
-            if (found.first()) {
-                term.pricing().admitted(attempt.query, booking.admission.placement(), time.nowS());
-            }
-            onDecided.accept(found);
-        } else if (!attempt.decided) {
-            retry(attempt, Refusals.overtaken(booking));
-        }
-    }
-
-    private void retry(Attempt attempt, Decision.Rejection otherwise) {
-        attempt.lastSetback = otherwise;
-        if (++attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline) {
-            intake.planAgain(attempt);
-        } else {
-            waitOrReject(attempt, otherwise);
-        }
-    }
-
-    private void waitOrReject(Attempt attempt, Decision.Rejection refusal) {
-        if (refusal.reason().equals(Reasons.NO_CAPACITY)) {
-            secondLooks.consider(attempt, term.patience().limit(), time.now());
-        }
-        long until = refusal.reason().equals(Reasons.UNREACHABLE)
-                ? term.patience().waitForRecoveryUntil(attempt)
-                : Math.max(attempt.secondLookUntil, term.patience().waitForRoomUntil(attempt));
-        // The arrival stamp may run a little ahead of the clock, and that is no reason to wait.
-        if (refusal.retryable() && until > Math.max(time.now(), attempt.arrivedAt)) {
-            attempt.failedPlans = 0;
-            waitingRoom.add(attempt, refusal, until);
-        } else if (refusal.reason().equals(Reasons.UNREACHABLE)
-                && term.patience().doubts(refusal, stocks)) {
-            onShed.accept(attempt);
-        } else {
-            term.pricing().refused(attempt.query, attempt.value, refusal, time.nowS());
-            term.proposals()
-                    .add(
-                            new Entry.Reject(attempt.query, refusal),
-                            outcome -> onDecided.accept((Outcome.Found) outcome));
+    private void abandonBooking(Attempt attempt) {
+        if (attempt.booking != null) {
+            running.remove(attempt.query.id());
+            dropBooking(attempt);
         }
     }
 
@@ -289,18 +424,7 @@ final class Pipeline implements Booking.Listener {
         }
     }
 
-    private double valueNow(Attempt attempt) {
-        return seniority.value(attempt, time.now());
-    }
-
-    private double valueOf(Query query) {
-        TenantLimit limit = stocks.estate().limitOf(query.tenant());
-        return limit == null || limit.maxValue() == null ? query.value() : Math.min(query.value(), limit.maxValue());
-    }
-
-    private Claims claimsOf(Query query, Decision.Admission admission) {
-        return requireNonNull(
-                Claims.of(stocks.estate(), query.tenant(), admission.placement().reserved()),
-                "the planner named an unknown resource");
+    private static Decision decisionOf(Verdict verdict) {
+        return verdict instanceof Verdict.Place place ? place.admission() : ((Verdict.Refuse) verdict).rejection();
     }
 }

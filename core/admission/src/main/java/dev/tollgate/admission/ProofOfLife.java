@@ -61,7 +61,8 @@ final class ProofOfLife {
     private final long epoch;
     private final ResourceStates stocks;
     private final Timeline time;
-    private final Patience patience;
+    private final TimeoutPolicy timeouts;
+    private final StallDetector stalls;
     private final Outbox outbox;
     private final Booking.Listener listener;
     private final List<Watch> watches = new ArrayList<>();
@@ -75,12 +76,13 @@ final class ProofOfLife {
     /** By how much recent echoes were slower than the fastest from the same place. */
     private long queueing;
 
-    ProofOfLife(LeaderContext term, Booking.Listener listener) {
+    ProofOfLife(LeaderContext term, StallDetector stalls, Booking.Listener listener) {
         node = term.node();
         epoch = term.epoch();
         stocks = term.stocks();
         time = term.time();
-        patience = term.patience();
+        timeouts = term.timeouts();
+        this.stalls = stalls;
         outbox = term.outbox();
         this.listener = listener;
     }
@@ -101,7 +103,7 @@ final class ProofOfLife {
             return false;
         }
         Watch watch = watch(estate.link(from, to));
-        patience.heard(time.now() - echo.nonce());
+        stalls.heard(time.now() - echo.nonce());
         if (echo.nonce() <= watch.provenNonce
                 || echo.nonce() > watch.sentNonce
                 || time.now() - echo.nonce() > MAX_AGE) {
@@ -126,7 +128,7 @@ final class ProofOfLife {
     void sweep() {
         for (int resource = 0; resource < stocks.count(); resource++) {
             Watch watch = watch(resource);
-            if (watch.silentSince < time.now() - patience.limit()) {
+            if (watch.silentSince < time.now() - timeouts.silenceLimit()) {
                 giveUpOn(watch);
             }
             if (!watch.waiting.isEmpty() && isDue(watch)) {
@@ -226,7 +228,7 @@ final class ProofOfLife {
     private void giveUpOn(Watch watch) {
         if (watch.stock.reachable) {
             watch.stock.reachable = false;
-            patience.siteOrLinkFellSilent();
+            timeouts.siteOrLinkFellSilent();
         }
         while (!watch.waiting.isEmpty()) {
             listener.failed(watch.waiting.remove(), watch.stock);
@@ -235,7 +237,7 @@ final class ProofOfLife {
 
     private long probePeriod(Watch watch) {
         if (watch.silentSince != Timeline.NEVER) {
-            return patience.limit() / 3;
+            return timeouts.silenceLimit() / 3;
         }
         return watch.stock.owned && watch.stock.resource.kind() == Resource.Kind.COMPUTE ? OWN_SITE_REFRESH : REFRESH;
     }

@@ -8,32 +8,35 @@ import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantLimit;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients. Every reply that can change comes from applying an entry, so it is durable and linearizable. */
-final class QueryHandler {
-    private static final int MAX_UNDECIDED = 200_000;
+final class QueryHandler implements Pipeline.Listener {
     private static final int MAX_CALLERS_PER_ID = 64;
     /** A query that does not wait is decided well within this, so a longer timeout needs no timer. */
     private static final long SURELY_DECIDED_MS = 5000;
 
-    private static final Answer TOO_BULKY = new Answer.Overloaded(
-            "The cell holds too many undecided queries with many inputs or long labels. A shorter one would be taken.");
+    private static final Answer OVER_ITS_SHARE =
+            new Answer.Overloaded("This tenant's undecided queries have their share of the cell's memory.");
 
     private final LeaderContext term;
     private final Decisions decisions;
     private final Pipeline pipeline;
     private final Map<String, Attempt> undecided = new LinkedHashMap<>();
-    private final Bulk bulk = new Bulk();
+    private final Set<Attempt> quotes = new LinkedHashSet<>();
+    private final MemoryBudget memory = new MemoryBudget();
 
     QueryHandler(LeaderContext term, Decisions decisions) {
         this.term = term;
         this.decisions = decisions;
-        pipeline = new Pipeline(term, found -> decided(found.record().id(), found), this::shed);
+        pipeline = new Pipeline(term, this);
     }
 
     Pipeline pipeline() {
@@ -76,28 +79,51 @@ final class QueryHandler {
     }
 
     void quote(Query query, Consumer<Answer> reply) {
-        Answer obstacle = obstacle(query);
-        reply.accept(obstacle != null ? obstacle : new Answer.Quoted(pipeline.quote(query)));
+        Attempt attempt = open(query, true, reply);
+        if (attempt != null) {
+            attempt.callers.add(new Attempt.Caller(query, reply, 0));
+            quotes.add(attempt);
+        }
+    }
+
+    /** Those that are being planned, secured or committed, and those that wait. */
+    int undecidedCount() {
+        return undecided.size();
     }
 
     void resign() {
-        undecided.values().forEach(attempt -> attempt.callers.forEach(caller -> caller.reply.accept(Leader.RESIGNED)));
+        undecided.values().forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
+        quotes.forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
         undecided.clear();
+        quotes.clear();
     }
 
     private void start(Query query, long timeoutMs, Consumer<Answer> reply) {
+        Attempt attempt = open(query, false, reply);
+        if (attempt != null) {
+            undecided.put(query.id(), attempt);
+            join(attempt, query, timeoutMs, reply);
+        }
+    }
+
+    /** Null if the query is turned away at the door, and has had its reply. */
+    private @Nullable Attempt open(Query query, boolean isQuote, Consumer<Answer> reply) {
         Answer obstacle = obstacle(query);
         if (obstacle != null) {
             reply.accept(obstacle);
-            return;
+            return null;
         }
-        if (!bulk.tryAdd(query)) {
-            reply.accept(TOO_BULKY);
-            return;
+        TenantLimit limit = term.stocks().estate().limitOf(query.tenant());
+        double value =
+                limit == null || limit.maxValue() == null ? query.value() : Math.min(query.value(), limit.maxValue());
+        Attempt attempt = new Attempt(
+                query, value, isQuote ? 0 : query.maxWaitS(), term.time().stamp(), isQuote);
+        if (!memory.tryAdd(attempt)) {
+            reply.accept(OVER_ITS_SHARE);
+            return null;
         }
-        Attempt attempt = pipeline.start(query);
-        undecided.put(query.id(), attempt);
-        join(attempt, query, timeoutMs, reply);
+        pipeline.start(attempt);
+        return attempt;
     }
 
     private @Nullable Answer obstacle(Query query) {
@@ -105,7 +131,7 @@ final class QueryHandler {
         if (books.fenced(books.cell())) {
             return new Answer.Gone("This ID's cell is fenced. Use an ID with the @SITE of another cell.");
         }
-        if (pipeline.overloaded() || undecided.size() >= MAX_UNDECIDED) {
+        if (pipeline.isOverloaded(query.tenant())) {
             return Leader.OVERLOADED;
         }
         try {
@@ -124,7 +150,7 @@ final class QueryHandler {
         Attempt.Caller caller =
                 new Attempt.Caller(query, reply, term.proposals().nextSeq());
         attempt.callers.add(caller);
-        if (attempt.query.maxWaitS() > 0 || timeoutMs < SURELY_DECIDED_MS) {
+        if (attempt.mayWait() || timeoutMs < SURELY_DECIDED_MS) {
             caller.timeout = term.time().timeout(term.time().now() + timeoutMs * Timeline.MILLISECOND, () -> {
                 if (attempt.callers.remove(caller)) {
                     tellPending(caller);
@@ -152,30 +178,37 @@ final class QueryHandler {
     private void ask(Entry entry, String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
         term.proposals().add(entry, reply, outcome -> {
             if (outcome instanceof Outcome.Found found) {
-                decided(id, found);
+                decided(found);
                 return answer.apply(found);
             }
             return undecided.containsKey(id) ? new Answer.Pending(id) : new Answer.Unknown(id);
         });
     }
 
-    private void decided(String id, Outcome.Found found) {
-        Attempt attempt = undecided.remove(id);
+    @Override
+    public void decided(Outcome.Found found) {
+        Attempt attempt = undecided.remove(found.record().id());
         if (attempt != null) {
-            bulk.remove(attempt.query);
+            memory.remove(attempt);
             pipeline.finish(attempt);
             attempt.callers.forEach(caller -> caller.answer(answer(caller.query, found.query(), found.record())));
             attempt.callers.clear();
         }
     }
 
-    /** Forgets a query of which nothing was proposed, and which a rejection would blame on the wrong party. */
-    private void shed(Attempt attempt) {
-        if (undecided.remove(attempt.query.id()) != null) {
-            bulk.remove(attempt.query);
+    @Override
+    public void dismissed(Attempt attempt, Answer answer) {
+        if (attempt.isQuote) {
+            quotes.remove(attempt);
+        } else {
+            undecided.remove(attempt.query.id());
         }
-        pipeline.finish(attempt);
-        attempt.callers.forEach(caller -> caller.answer(Leader.OVERLOADED));
+        memory.remove(attempt);
+        answerAll(attempt, answer);
+    }
+
+    private static void answerAll(Attempt attempt, Answer answer) {
+        attempt.callers.forEach(caller -> caller.answer(answer));
         attempt.callers.clear();
     }
 

@@ -47,6 +47,12 @@ final class Refusals {
         return lost(booking.attempt.query, stock, needed);
     }
 
+    static Decision.Rejection plannerFailed(Query query) {
+        String message =
+                "The planner failed on this query, which is a bug. The leader's log has the cause: please report it.";
+        return new Decision.Rejection(query.id(), Reasons.INTERNAL_ERROR, false, null, List.of(), message);
+    }
+
     static Decision.Rejection timedOut(Booking booking) {
         String message =
                 "A site, link or cell that the placement needs did not answer in time. Try later, or set max_wait_s.";

@@ -16,6 +16,8 @@ final class ResourceState {
     /** If it is owned: the borrowers whose need is not met, longest waiting first. */
     final List<Peer> unmetBorrowers = new ArrayList<>();
 
+    final RecentDemand demand = new RecentDemand();
+
     Resource resource;
     /** Its place among its owner's resources, which is its place in news. */
     int line;
@@ -39,8 +41,12 @@ final class ResourceState {
     boolean loanInDoubt;
     /** The version of the topology under which the owner must say that the resource is within its capacity. */
     long loweredInVersion;
-    /** Counted by {@link Patience}. */
+    /** Counted by {@link StallDetector}. */
     long silentReviews;
+    /** When a query last found no room here. */
+    long foundFullAt = Timeline.LONG_AGO;
+    /** The arrival stamp of the query that waits for news of a release here. */
+    long doubtedBy = Timeline.LONG_AGO;
 
     long lastBookedAt = Timeline.LONG_AGO;
     /** The need that the owner was last asked to meet. */

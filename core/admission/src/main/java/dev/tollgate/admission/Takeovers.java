@@ -10,7 +10,6 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.placement.Verdict;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -55,14 +54,14 @@ public final class Takeovers {
     }
 
     /** Runs the planning as if the query that is replaced had ended. */
-    Verdict plan(Query query, Supplier<Verdict> planning) {
+    Drafts.Draft plan(Query query, Supplier<Drafts.Draft> planning) {
         if (query.replaces() == null) {
             return planning.get();
         }
         if (leases.find(query.replaces()) == null) {
             String message = "The query that it replaces, " + query.replaces()
                     + ", is not held. Submit it under a new ID, without replaces.";
-            return new Verdict.Refuse(
+            return Drafts.Draft.refusing(
                     new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
         }
         Claims freed = freedBy(query);

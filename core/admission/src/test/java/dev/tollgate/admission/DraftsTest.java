@@ -30,7 +30,7 @@ class DraftsTest implements Outbox {
     private final LeaderContext term =
             LeaderContext.open(ledger.apply(Batch.opening(1, 0)), "leader", Policies.named(Policies.DEFAULT), this, 0);
     private final ResourceState ams = term.stocks().get(term.stocks().estate().resourceIndex("ams"));
-    private final Drafts drafts = new Drafts(term, attempt -> attempt.value);
+    private final Drafts drafts = new Drafts(term);
 
     @Override
     public void propose(Batch batch) {}
@@ -52,7 +52,7 @@ class DraftsTest implements Outbox {
     private static List<Attempt> queue(int length, double cores) {
         return IntStream.range(0, length)
                 .mapToObj(place -> Query.of("q" + place, 10, List.of(Input.of(List.of("ams"), 1e-3 * place, cores))))
-                .map(query -> new Attempt(query, 1, 0))
+                .map(query -> new Attempt(query, 1, 0, 0, false))
                 .toList();
     }
 
@@ -100,7 +100,7 @@ class DraftsTest implements Outbox {
         assertThat(drafts.standing(0)).isNull();
 
         List<Attempt> due = queue(100, 1);
-        due.get(40).looks = 1;
+        due.get(40).waits = 1;
         drafts.make(due);
         assertThat(drafts.standing(39)).isNotNull();
         assertThat(drafts.standing(40)).isNull();

@@ -117,6 +117,31 @@ class LateInputsTest implements Outbox {
     }
 
     @Test
+    void aReleaseThatWasOnItsWayFromAnotherCellStillMakesRoom() {
+        hearOfUse(10_000);
+        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 10))), 10_000));
+        passWithLiveSites(200);
+        hear(0, 10_000, 0, null, List.of());
+        settle();
+        passWithLiveSites(100);
+        assertThat(proposed).anyMatch(Entry.Admit.class::isInstance).noneMatch(Entry.Reject.class::isInstance);
+    }
+
+    @Test
+    void underLastingOverloadUnderOnePercentWaitForNews() {
+        int slow = 0;
+        for (int i = 0; i < 3000; i++) {
+            hearOfUse(10_000);
+            List<Answer> answers =
+                    send(new Request.Submit(Query.of("q" + i, 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+            settle();
+            slow += answers.isEmpty() ? 1 : 0;
+            passWithLiveSites(50);
+        }
+        assertThat(slow).isEqualTo(1);
+    }
+
+    @Test
     void aDeposedOwnerIgnoresTheReturnOfWhatItsSuccessorLent() {
         hear(2, 0, 700, null, List.of());
         pass(1000);
@@ -187,9 +212,17 @@ class LateInputsTest implements Outbox {
         probes.forEach(probe -> leader.receive(new Message.Echo(1, probe.nonce(), site, site, healthyMillicores), now));
     }
 
-    /** The sender lets this cell keep all that it has lent, once the cell uses it. */
+    private void hearOfUse(long used) {
+        hear(0, 0, 0, null, List.of(), used);
+    }
+
     private void hear(int cell, long lent, long returned, ClusterConfig charter, List<Integer> fenced) {
-        Message.Offer offer = new Message.Offer(new long[] {lent}, new long[1], new long[] {lent}, 60);
+        hear(cell, lent, returned, charter, fenced, 0);
+    }
+
+    /** The sender lets this cell keep all that it has lent, once the cell uses it. */
+    private void hear(int cell, long lent, long returned, ClusterConfig charter, List<Integer> fenced, long used) {
+        Message.Offer offer = new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, 60);
         Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], 0);
         long version = charter == null ? 1 : charter.version();
         leader.receive(new Message.Gossip(cell, 1, ++now, version, charter, fenced, offer, demand, new double[0]), now);

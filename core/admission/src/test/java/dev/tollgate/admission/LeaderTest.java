@@ -136,7 +136,7 @@ class LeaderTest implements Outbox {
         assertThat(submit(query("ordinary", 1, "ams").withMaxWaitS(1000))).isEmpty();
         List<Answer> impatient = submit(bulky.withId("impatient").withMaxWaitS(0));
         send(new Request.Cancel("q0"));
-        runFor(600);
+        runFor(400);
         assertThat(result(impatient)).isEqualTo(Reasons.NO_CAPACITY);
         assertThat(submit(bulky)).as("in the room of the cancelled one").isEmpty();
     }
@@ -266,35 +266,12 @@ class LeaderTest implements Outbox {
     }
 
     @Test
-    void aReleaseThatWasOnItsWayStillMakesRoom() {
-        submit(query("holder", 10, "ams"));
-        runFor(10);
-        List<Answer> answers = submit(query("q", 10, "ams"));
-        runFor(200);
-        send(new Request.Complete("holder", null));
-        runFor(10);
-        assertThat(result(answers)).isEqualTo("ams");
-    }
-
-    @Test
-    void underLastingOverloadUnderOnePercentGetASecondLook() {
-        submit(query("holder", 10, "ams").withLeaseS(1000));
-        int slow = 0;
-        for (int i = 0; i < 3000; i++) {
-            List<Answer> answers = submit(query("q" + i, 1, "ams"));
-            runFor(20);
-            slow += answers.isEmpty() ? 1 : 0;
-        }
-        assertThat(slow).isBetween(10, 29);
-    }
-
-    @Test
     void roomHeldForACancelledQueryComesBack() {
         submit(query("holder", 5, "ams"));
         submit(query("large", 10, "ams").withMaxWaitS(15));
         runFor(6000);
         List<Answer> whileHeld = submit(query("a", 1, "ams"));
-        runFor(600);
+        runFor(10);
         send(new Request.Cancel("large"));
         runFor(10);
         List<Answer> afterwards = submit(query("b", 1, "ams"));

@@ -40,6 +40,8 @@ final class OneCell implements Outbox, Agent.Network {
     final Set<String> deadSites = new HashSet<>();
     final List<RuntimeException> faults = new ArrayList<>();
     long echoes;
+    /** Real time, which passes only as a test's planner says. It moves the virtual time on too. */
+    long stopwatch;
 
     private final Timeline time = new Timeline(0);
     private final Ledger ledger;
@@ -71,7 +73,9 @@ final class OneCell implements Outbox, Agent.Network {
     void runUntil(double endS) {
         while (time.nowS() < endS) {
             time.runDue();
+            long before = stopwatch;
             long due = leader.advance(time.now(), time.now() / 1000);
+            time.moveTo(time.now() + stopwatch - before);
             time.moveTo(Math.max(time.now() + 1, Math.min(due, time.nextDue())));
         }
     }
@@ -86,6 +90,16 @@ final class OneCell implements Outbox, Agent.Network {
     @Override
     public void propose(Batch batch) {
         time.at(time.now(), () -> leader.applied(ledger.apply(batch), time.now()));
+    }
+
+    @Override
+    public void fault(String what, RuntimeException cause) {
+        faults.add(cause);
+    }
+
+    @Override
+    public long stopwatch() {
+        return stopwatch;
     }
 
     @Override

@@ -10,6 +10,7 @@ public final class Reasons {
     public static final String OVER_QUOTA = "over_quota";
     public static final String CANCELLED = "cancelled";
     public static final String NOT_HELD = "not_held";
+    public static final String INTERNAL_ERROR = "internal_error";
 
     private Reasons() {}
 }

@@ -9,6 +9,7 @@ import dev.tollgate.ledger.Batch;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.Threads;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -48,7 +49,7 @@ final class LeaderThread implements AutoCloseable {
     private final Thread thread;
     private volatile long epoch = NO_EPOCH;
     private volatile boolean closed;
-    private volatile boolean shedding;
+    private volatile Set<String> shedTenants = Set.of();
     private long lastEpoch = NO_EPOCH;
     private long reopenAtMicros;
     private @Nullable Leader leader;
@@ -67,7 +68,8 @@ final class LeaderThread implements AutoCloseable {
     void request(Request request, Consumer<Answer> reply) {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
-        } else if (shedding && request instanceof Request.Submit) {
+        } else if (request instanceof Request.Submit submit
+                && shedTenants.contains(submit.query().tenant())) {
             reply.accept(Leader.OVERLOADED);
         } else if (!enqueue(request, reply)) {
             reply.accept(OVERLOADED);
@@ -172,14 +174,14 @@ final class LeaderThread implements AutoCloseable {
         inbox.others.take(OTHERS_PER_TURN, ask);
         inbox.queries.take(QUERIES_PER_TURN, ask);
         long due = serving.advance(nowMicros(), System.currentTimeMillis());
-        shedding = serving.overloaded();
+        shedTenants = serving.overloadedTenants();
         return due;
     }
 
     private void resign() {
         Leader former = leader;
         leader = null;
-        shedding = false;
+        shedTenants = Set.of();
         epoch = NO_EPOCH;
         reopenAtMicros = nowMicros() + REOPEN_PAUSE_MICROS;
         if (former != null) {

@@ -225,6 +225,16 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public void fault(String what, RuntimeException cause) {
+            LOG.error(what, cause);
+        }
+
+        @Override
+        public long stopwatch() {
+            return System.nanoTime() / 1000;
+        }
+
+        @Override
         public void sideBySide(int pieces, List<IntConsumer> hands) {
             crew.share(pieces, hands);
         }

@@ -103,6 +103,7 @@ public final class WaitingCost implements Outbox, Agent.Network {
     private double solveAllAgain() {
         long start = System.nanoTime();
         waiting.values().forEach(query -> leader.request(new Request.Quote(query), answer -> {}, now));
+        runFor(1000);
         return (System.nanoTime() - start) / 1e3;
     }
 

@@ -14,6 +14,7 @@ public interface Invariant extends Watcher {
                 new DecisionsNeverChange(),
                 new ReadsAreFresh(world.scheduler()),
                 new AnsweredOnce(),
+                new PlansNeverFail(),
                 new ReleasedOnce(),
                 new LeasesHonoured(world),
                 new NoGuessing(world.scheduler()));

@@ -283,6 +283,11 @@ public final class LeaderProcess {
         }
 
         @Override
+        public void fault(String what, RuntimeException cause) {
+            world.watcher().faulted(LeaderProcess.this, what, cause);
+        }
+
+        @Override
         public void sendToSite(String site, Message.Probe probe) {
             world.watcher().probed(LeaderProcess.this, probe);
             world.sendProbe(site(), site, probe);

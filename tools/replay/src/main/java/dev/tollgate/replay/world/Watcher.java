@@ -22,6 +22,9 @@ public interface Watcher {
 
     default void proposed(LeaderProcess leader, Batch batch) {}
 
+    /** A plan or a price has failed, and the leader carries on. */
+    default void faulted(LeaderProcess leader, String what, RuntimeException cause) {}
+
     /** An event has entered a cell's history. */
     default void recorded(int cell, Event event) {}
 

@@ -41,6 +41,11 @@ public record Watchers(List<? extends Watcher> all) implements Watcher {
     }
 
     @Override
+    public void faulted(LeaderProcess leader, String what, RuntimeException cause) {
+        all.forEach(watcher -> watcher.faulted(leader, what, cause));
+    }
+
+    @Override
     public void recorded(int cell, Event event) {
         all.forEach(watcher -> watcher.recorded(cell, event));
     }
