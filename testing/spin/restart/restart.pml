@@ -1,5 +1,5 @@
 /*
- * Raft with disks that may be old at any start, and the restart rule of RestartRule.java and Survey.java.
+ * Raft with disks that may be old at any start, and the restart rule of RestartRule.java and Recovery.java.
  *
  * Each leader writes one entry, so a log is a set of terms, kept as bits. A call is one step, but a candidate keeps its
  * votes and a leader its acknowledgements, whatever has since happened to the replica that gave them.

@@ -19,12 +19,14 @@ import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.Tuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ public final class Replica implements AutoCloseable {
 
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final AtomicReference<IOException> failure = new AtomicReference<>();
+    private final CompletableFuture<Void> witnessesHeard = new CompletableFuture<>();
     private final Unrest unrest = new Unrest();
     private final Cell cell;
     private final DataFolder data;
@@ -58,14 +61,15 @@ public final class Replica implements AutoCloseable {
     private final LeaderThread leaderThread;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
-    public static Replica start(NodeConfig config, Policy policy, Network network) throws IOException {
-        return start(config, policy, network, Tuning.DEFAULT);
+    public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
+        return start(config, ticket, policy, network, Tuning.DEFAULT);
     }
 
-    static Replica start(NodeConfig config, Policy policy, Network network, Tuning tuning) throws IOException {
-        Replica replica = new Replica(config, policy, network, tuning);
+    static Replica start(NodeConfig config, Path ticket, Policy policy, Network network, Tuning tuning)
+            throws IOException {
+        Replica replica = new Replica(config, ticket, policy, network, tuning);
         try {
-            replica.consensus.start();
+            replica.consensus.start(replica.witnessesHeard);
         } catch (IOException | RuntimeException fault) {
             replica.close();
             throw replica.explain("cannot start", fault);
@@ -74,13 +78,18 @@ public final class Replica implements AutoCloseable {
         return replica;
     }
 
-    private Replica(NodeConfig config, Policy policy, Network network, Tuning tuning) throws IOException {
+    private Replica(NodeConfig config, Path ticket, Policy policy, Network network, Tuning tuning) throws IOException {
         int index = cellIndex(config);
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
         data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
-        claim = data.claim();
         try {
+            claim = data.claim();
+        } catch (FileSystemException fault) {
+            throw explain("cannot start", fault);
+        }
+        try {
+            data.redeem(ticket);
             Snapshot founding = Snapshot.founding(config.founding(), index);
             consensus = new Consensus(config, members, data, founding, tuning, new Wiring(network));
         } catch (IOException | RuntimeException fault) {
@@ -156,7 +165,22 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    /** Takes up new addresses of the cell's other replicas. Their names must stay the same. */
+    /** The last entry that this replica knows to be committed. Every answer so far rests on it, or on earlier ones. */
+    public Position committed() {
+        return consensus.committed();
+    }
+
+    /** Takes note that a node has seen that entry committed. A replica that lacks it does not lead. */
+    public void witnessed(String node, Position entry) {
+        consensus.witnessed(node, entry);
+    }
+
+    /** Tells the replica that the other nodes have had their say. Until then a cell that has no leader elects none. */
+    public void witnessesHeard() {
+        witnessesHeard.complete(null);
+    }
+
+    /** Takes up new addresses of the cell's other replicas, and new replicas. */
     public void readdress(NodeConfig config) {
         consensus.readdress(Members.of(config, cell));
     }
@@ -184,8 +208,8 @@ public final class Replica implements AutoCloseable {
         }
         String cure = root instanceof BindException
                 ? "Free the port in listen.raft, or choose another."
-                : "If the disk is full, free some space and start it again. If the data is damaged, start it with an"
-                        + " empty folder, and it copies the cell's data from the other replicas.";
+                : "If the disk is full or read-only, mend that and start it again. If the data is damaged, start it with"
+                        + " an empty folder, and it copies the cell's data from the other replicas.";
         return new IOException("The replica in " + data.root() + " " + what + ": " + root + ". " + cure, fault);
     }
 

@@ -19,9 +19,13 @@ final class Certificates {
 
     /** Writes the files of a node that is vouched for by this authority, and trusts {@code trusted} too. */
     NodeConfig.Security issue(Path folder, Certificates trusted) throws Exception {
+        return issue(folder, trusted, "127.0.0.1");
+    }
+
+    NodeConfig.Security issue(Path folder, Certificates trusted, String host) throws Exception {
         X509Bundle node = new CertificateBuilder()
                 .subject("CN=node")
-                .addSanIpAddress("127.0.0.1")
+                .addSanIpAddress(host)
                 .addExtendedKeyUsageClientAuth()
                 .addExtendedKeyUsageServerAuth()
                 .buildIssuedBy(root);

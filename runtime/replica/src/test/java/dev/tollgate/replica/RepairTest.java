@@ -8,6 +8,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.replica.raft.Tuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.OperatorOverride;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,7 +100,7 @@ class RepairTest {
     }
 
     @Test
-    void backupsTakenUnderLoadHoldEveryEarlierDecision() throws IOException {
+    void backupsTakenUnderLoadHoldEveryEarlierDecision() throws Exception {
         List<Decision> decisions;
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
             decisions = cell.admit("before", 150);
@@ -110,6 +111,8 @@ class RepairTest {
             load.join();
         }
         try (TestCell restored = new TestCell(root.resolve("restored"), 3, TestCell.SMALL, 0).startAll()) {
+            TestCell.awaitTrue(() -> restored.get(0).obstacle().contains("backups"));
+            OperatorOverride.order(DataFolder.existing(restored.folder(0)), Duration.ofSeconds(30));
             restored.assertKeeps(decisions);
             restored.awaitAgreement();
         }

@@ -184,4 +184,15 @@ class ReplicationTest {
                 .lease()
                 .state();
     }
+
+    @Test
+    void aDiskThatCannotBeWrittenIsNoFaultOfTheConfiguration() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)) {
+            Files.createDirectories(cell.folder(0).resolve("lock"));
+            // The command line takes a FileSystemException for a wrong path, and exits with 2.
+            assertThatThrownBy(() -> cell.start(0))
+                    .isExactlyInstanceOf(IOException.class)
+                    .hasMessageContaining("read-only");
+        }
+    }
 }

@@ -34,4 +34,20 @@ class SecurityTest {
             cell.assertKeeps(decisions);
         }
     }
+
+    @Test
+    void aCertificateOfAnotherHostIsNamedAtBothEnds() throws Exception {
+        Certificates authority = new Certificates(root.resolve("authority"));
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)) {
+            for (int replica = 0; replica < 3; replica++) {
+                String host = replica == 2 ? "127.0.0.9" : "127.0.0.1";
+                cell.security.put(replica, authority.issue(root.resolve("tls" + replica), authority, host));
+            }
+            cell.startAll();
+
+            cell.awaitObstacle(0, "r2 fails with: its certificate was refused");
+            cell.awaitObstacle(2, "cannot dial this replica, since its certificate was refused");
+            assertThat(cell.get(2).obstacle()).contains("127.0.0.1");
+        }
+    }
 }

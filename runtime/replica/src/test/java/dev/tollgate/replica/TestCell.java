@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.raft.Tuning;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Position;
+import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,9 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -44,22 +49,62 @@ final class TestCell implements AutoCloseable {
     private final Path root;
     private final Tuning tuning;
     private final long delayMs;
-    private final ClusterConfig charter;
+    private ClusterConfig charter;
+    private int listed;
+    private final Map<Integer, Path> folders = new HashMap<>();
     private final int[] ports;
     private final Relay[][] relays;
     private final Map<Integer, Replica> running = new ConcurrentHashMap<>();
+    private final Set<Integer> founders = new HashSet<>();
     final Map<Integer, NodeConfig.Security> security = new HashMap<>();
+
+    /** What an agent tells each replica that starts. */
+    Position witnessed;
 
     TestCell(Path root, int size, Tuning tuning, long roundTripMs) throws IOException {
         this.root = root;
         this.tuning = tuning;
         delayMs = roundTripMs / 2;
         charter = Samples.charter(size);
+        listed = size;
         ports = new int[size];
         relays = new Relay[size][size];
         for (int replica = 0; replica < size; replica++) {
             move(replica);
+            founders.add(replica);
         }
+    }
+
+    /** Leaves the later replicas out of the founding, and out of every configuration until {@link #listAll}. */
+    TestCell foundedWith(int size) {
+        Cell whole = charter.cells().get(0);
+        charter = ClusterConfig.found(
+                charter.topology(),
+                List.of(new Cell(whole.name(), whole.sites(), whole.sites().subList(0, size))));
+        listed = size;
+        founders.removeIf(replica -> replica >= size);
+        return this;
+    }
+
+    void listAll() {
+        listed = ports.length;
+    }
+
+    /** Gives a replica a new address and folder, and returns its old process, which runs on. */
+    Replica abandon(int replica) throws IOException {
+        move(replica);
+        folders.put(replica, root.resolve("r" + replica + "-new"));
+        return running.remove(replica);
+    }
+
+    void awaitObstacle(int replica, String part) {
+        awaitTrue(() -> String.valueOf(get(replica).obstacle()).contains(part));
+    }
+
+    static Answer ask(Replica replica, Request request) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        replica.request(request, answer::complete);
+        return answer.orTimeout(30, TimeUnit.SECONDS).join();
     }
 
     /** Gives a replica a new address. */
@@ -84,7 +129,7 @@ final class TestCell implements AutoCloseable {
     }
 
     NodeConfig config(int replica) {
-        List<NodeConfig.Peer> peers = IntStream.range(0, ports.length)
+        List<NodeConfig.Peer> peers = IntStream.range(0, listed)
                 .filter(other -> other != replica)
                 .mapToObj(other -> new NodeConfig.Peer(
                         "r" + other,
@@ -108,7 +153,7 @@ final class TestCell implements AutoCloseable {
     }
 
     Path folder(int replica) {
-        return root.resolve("r" + replica);
+        return folders.getOrDefault(replica, root.resolve("r" + replica));
     }
 
     Path openSegment(int replica) throws IOException {
@@ -129,7 +174,16 @@ final class TestCell implements AutoCloseable {
         for (int replica : replicas) {
             Replica.Network agents =
                     new HealthySites(echo -> Optional.ofNullable(get(replica)).ifPresent(up -> up.receive(echo)));
-            running.put(replica, Replica.start(config(replica), FirstCopy.POLICY, agents, tuning));
+            Path ticket = FoundingTicket.of(Files.createDirectories(root), "r" + replica);
+            if (founders.remove(replica)) {
+                Files.write(ticket, new byte[0]);
+            }
+            Replica started = Replica.start(config(replica), ticket, FirstCopy.POLICY, agents, tuning);
+            if (witnessed != null) {
+                started.witnessed("agent", witnessed);
+            }
+            started.witnessesHeard();
+            running.put(replica, started);
         }
     }
 
@@ -163,12 +217,8 @@ final class TestCell implements AutoCloseable {
     }
 
     Answer ask(int replica, Request request) {
-        CompletableFuture<Answer> answer = new CompletableFuture<>();
-        Optional.ofNullable(get(replica))
-                .ifPresentOrElse(
-                        up -> up.request(request, answer::complete),
-                        () -> answer.complete(new Answer.Unavailable("stopped")));
-        return answer.orTimeout(30, TimeUnit.SECONDS).join();
+        Replica up = get(replica);
+        return up == null ? new Answer.Unavailable("stopped") : ask(up, request);
     }
 
     /** The replica that can commit, if there is one now. */

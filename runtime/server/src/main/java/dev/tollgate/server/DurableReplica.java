@@ -6,9 +6,12 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.Replica;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,8 +25,10 @@ public final class DurableReplica implements LocalReplica {
         this.replica = replica;
     }
 
-    public static Node.ReplicaStarter deciding(Policy policy) {
-        return (config, switchboard) -> new DurableReplica(Replica.start(config, policy, new Through(switchboard)));
+    /** {@code configFolder} is where a founding ticket would be. */
+    public static Node.ReplicaStarter deciding(Policy policy, Path configFolder) {
+        return (config, switchboard) -> new DurableReplica(Replica.start(
+                config, FoundingTicket.of(configFolder, config.name()), policy, new Through(switchboard)));
     }
 
     @Override
@@ -54,6 +59,21 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public List<Event> events(long after, int limit) {
         return replica.events(after, limit);
+    }
+
+    @Override
+    public Position committed() {
+        return replica.committed();
+    }
+
+    @Override
+    public void witnessed(String node, Position entry) {
+        replica.witnessed(node, entry);
+    }
+
+    @Override
+    public void witnessesHeard() {
+        replica.witnessesHeard();
     }
 
     @Override

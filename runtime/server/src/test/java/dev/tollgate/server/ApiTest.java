@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Json;
-import dev.tollgate.pricing.Policies;
 import dev.tollgate.server.Calls.Reply;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +37,7 @@ class ApiTest {
     static void start(@TempDir Path folder) throws Exception {
         nodes = new Nodes(folder).agent("fra", "fra").agent("iad", "iad");
         nodes.replica("eu", "fra", "eu").replica("us", "iad", "us");
-        nodes.start(DurableReplica.deciding(Policies.named(Policies.DEFAULT)), "fra", "iad", "eu", "us");
+        nodes.start(nodes.deciding(), "fra", "iad", "eu", "us");
         fra = new Calls(nodes.url("fra"));
         iad = new Calls(nodes.url("iad"));
         eu = new Calls(nodes.url("eu"));

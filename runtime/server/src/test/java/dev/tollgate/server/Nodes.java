@@ -6,12 +6,15 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +36,7 @@ final class Nodes implements AutoCloseable {
     private static final Set<Integer> TAKEN_PORTS = new HashSet<>();
 
     private final Path folder;
+    private final Set<String> founded = new HashSet<>();
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final Map<String, String> httpAddresses = new HashMap<>();
     private final Map<String, NodeConfig.Security> securities = new HashMap<>();
@@ -70,6 +74,17 @@ final class Nodes implements AutoCloseable {
         for (String name : names) {
             running.put(name, Node.start(writeConfig(name), replicas));
         }
+    }
+
+    /** The real replica, which founds its cell at its first start. */
+    Node.ReplicaStarter deciding() {
+        return (config, network) -> {
+            if (founded.add(config.name())) {
+                Files.createFile(FoundingTicket.of(folder, config.name()));
+            }
+            return DurableReplica.deciding(Policies.named(Policies.DEFAULT), folder)
+                    .start(config, network);
+        };
     }
 
     void stop(String name) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Request;
-import dev.tollgate.pricing.Policies;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
@@ -90,7 +89,7 @@ class SecurityTest {
     @Test
     void whatARequestMeansDoesNotDependOnWhoHasAToken() throws Exception {
         String reader = Tokens.add(tokens, "reader", Set.of(Grant.EVENTS), null);
-        Calls nobody = startSecured(DurableReplica.deciding(Policies.named(Policies.DEFAULT)));
+        Calls nobody = startSecured(nodes.deciding());
         Calls gateway = nobody.with("Authorization", "Bearer " + everyTenant);
         await(() -> nobody.get("/health").status() == 200);
         String ofAnother = query("").replace("60,", "60, \"tenant\": \"d\",");
@@ -118,7 +117,7 @@ class SecurityTest {
     /** A cluster on loopback stores such a query as every earlier release did for a tenant that had no token. */
     @Test
     void aRecordThatWasStoredWithNoTenantStillAnswersItsRetry() throws Exception {
-        Node.ReplicaStarter real = DurableReplica.deciding(Policies.named(Policies.DEFAULT));
+        Node.ReplicaStarter real = nodes.deciding();
         nodes.start(real, "eu", "fra");
         Calls plain = new Calls(nodes.url("fra"));
         await(() -> plain.get("/health").status() == 200);

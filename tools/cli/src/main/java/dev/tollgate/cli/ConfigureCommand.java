@@ -2,6 +2,7 @@ package dev.tollgate.cli;
 
 import dev.tollgate.deploy.Hosts;
 import dev.tollgate.deploy.Kit;
+import dev.tollgate.deploy.Seat;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Topology;
@@ -53,6 +54,12 @@ final class ConfigureCommand implements Callable<Integer> {
         changes.changedHosts()
                 .forEach(host -> System.out.println(
                         "copy  " + host + " " + out.resolve("hosts").resolve(host)));
+        changes.founders().forEach(seat -> System.out.println("found " + seat.host() + " " + Kit.ticket(out, seat)));
+        changes.toStart().stream()
+                .filter(seat -> seat.member().replica() && changes.dataDir() != null)
+                .map(Seat::host)
+                .distinct()
+                .forEach(host -> System.out.println("mkdir " + host + " " + changes.dataDir()));
         changes.toStart().forEach(seat -> System.out.println("start " + seat.host() + " " + seat.name()));
         System.err.println(out + " is up to date. " + changes.changedHosts().size() + " hosts have new files.");
         return 0;

@@ -43,7 +43,8 @@ final class NodeCommand implements Callable<Integer> {
         if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
             JitWarmup.start(role, chosen);
         }
-        try (Node node = Node.start(config, DurableReplica.deciding(chosen))) {
+        try (Node node = Node.start(
+                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
             node.stopped().join();
         }

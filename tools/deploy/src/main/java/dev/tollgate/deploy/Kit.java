@@ -5,6 +5,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Tokens.Grant;
@@ -41,8 +42,15 @@ public final class Kit {
      * What the operator has to carry out.
      *
      * @param changedHosts those whose folder must be copied again
+     * @param founders the replicas of new cells, whose founding tickets must be moved to their hosts
+     * @param dataDir the folder that a replica's host needs, or null if systemd makes it
      */
-    public record Changes(List<Seat> toStart, List<Seat> toStop, Set<String> changedHosts) {}
+    public record Changes(
+            List<Seat> toStart,
+            List<Seat> toStop,
+            Set<String> changedHosts,
+            List<Seat> founders,
+            @Nullable String dataDir) {}
 
     private final Path root;
     private final Set<Path> written = new TreeSet<>();
@@ -64,7 +72,28 @@ public final class Kit {
         for (Seat seat : toStop) {
             kit.remove(seat, deployment);
         }
-        return new Changes(without(deployment.seats(), old), toStop, kit.changedHosts());
+        List<Seat> toStart = without(deployment.seats(), old);
+        List<Seat> founders = toStart.stream()
+                .filter(seat -> seat.member().replica()
+                        && old.stream().noneMatch(one -> one.member().sharesLogWith(seat.member())))
+                .toList();
+        kit.issueTickets(old, founders);
+        boolean ownFolder = !deployment.dataDir().equals(DEFAULT_DATA_DIR);
+        return new Changes(toStart, toStop, kit.changedHosts(), founders, ownFolder ? deployment.dataDir() : null);
+    }
+
+    public static Path ticket(Path root, Seat replica) {
+        return FoundingTicket.of(new Kit(root).folderOf(replica), replica.name());
+    }
+
+    /** An earlier run's steps have been taken, so any ticket that it left behind could only found a cell again. */
+    private void issueTickets(List<Seat> old, List<Seat> founders) throws IOException {
+        for (Seat seat : old) {
+            Files.deleteIfExists(ticket(root, seat));
+        }
+        for (Seat seat : founders) {
+            put(ticket(root, seat), "");
+        }
     }
 
     /** The certificate by which {@code load} gives orders to the workers, or null if the folder is no kit. */

@@ -55,9 +55,21 @@ class KitTest {
     }
 
     @Test
+    void onlyTheFirstRunLeavesFoundingTickets() throws Exception {
+        List<Seat> founders = write("a", "b", "c").founders();
+        assertThat(founders).hasSize(3).allMatch(seat -> Files.exists(Kit.ticket(out, seat)));
+
+        sites.put("b", List.of("192.0.2.2"));
+        assertThat(write("a", "b", "c").founders()).isEmpty();
+        try (var files = Files.walk(out)) {
+            assertThat(files).noneMatch(file -> file.toString().endsWith(".found"));
+        }
+    }
+
+    @Test
     void aSecondRunChangesNothing() throws Exception {
         write("a", "b", "c");
-        assertThat(write("a", "b", "c")).isEqualTo(new Kit.Changes(List.of(), List.of(), Set.of()));
+        assertThat(write("a", "b", "c")).isEqualTo(new Kit.Changes(List.of(), List.of(), Set.of(), List.of(), null));
     }
 
     @Test

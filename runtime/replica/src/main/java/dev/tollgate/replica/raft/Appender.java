@@ -3,11 +3,13 @@ package dev.tollgate.replica.raft;
 import java.time.Duration;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds one follower, like Ratis's own appender, but allows that the follower may lose what it has acknowledged. */
@@ -24,7 +26,22 @@ final class Appender extends GrpcLogAppender {
 
     @Override
     public GrpcServicesImpl getServerRpc() {
-        return ((Dialler) getServer().getRaftServer().getServerRpc()).grpc();
+        return outbound().grpc();
+    }
+
+    private OutboundFilter outbound() {
+        return (OutboundFilter) getServer().getRaftServer().getServerRpc();
+    }
+
+    @Override
+    public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+            throws RaftLogIOException {
+        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+        return request == null
+                ? null
+                : request.toBuilder()
+                        .setServerRequest(outbound().signed(request.getServerRequest()))
+                        .build();
     }
 
     /** Ratis never goes back before the last acknowledged entry, and so would never refill an old disk. */

@@ -2,11 +2,7 @@ package dev.tollgate.replica.raft;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftGroupMemberId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,10 +32,7 @@ final class CheckQuorum {
         boolean alone = division.getInfo().isLeader() && !hearsMajority(division);
         if (alone && wasAlone) {
             LOG.warn("Giving up the lead: most replicas of the cell have been silent for {} ms.", SILENCE_MS);
-            RaftGroupMemberId self = division.getMemberId();
-            Future<?> unused = division.getRaftServer()
-                    .transferLeadershipAsync(new TransferLeadershipRequest(
-                            ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0, null, SILENCE_MS));
+            log.transferLeadership(null, SILENCE_MS);
         }
         wasAlone = alone;
         return PERIOD_MS;

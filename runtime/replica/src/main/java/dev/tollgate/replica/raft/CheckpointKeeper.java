@@ -107,7 +107,7 @@ final class CheckpointKeeper implements AutoCloseable {
     private static InstallSnapshotReplyProto reply(
             InstallSnapshotRequestProto notice, long term, InstallSnapshotResult result, long index) {
         return InstallSnapshotReplyProto.newBuilder()
-                .setServerReply(Votes.replyHeader(notice.getServerRequest()))
+                .setServerReply(RaftMessages.replyHeader(notice.getServerRequest()))
                 .setTerm(term)
                 .setResult(result)
                 .setSnapshotIndex(index)

@@ -15,7 +15,7 @@ final class CheckpointStorage implements StateMachineStorage {
 
     synchronized void saved(Position position) {
         if (latest == null || position.index() > latest.getIndex()) {
-            latest = new FileListSnapshotInfo(List.of(), Votes.termIndex(position));
+            latest = new FileListSnapshotInfo(List.of(), RaftMessages.termIndex(position));
         }
     }
 

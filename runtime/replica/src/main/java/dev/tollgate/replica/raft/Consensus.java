@@ -11,6 +11,7 @@ import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.NodeConfig;
@@ -44,8 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class Consensus implements AutoCloseable {
     public static final long NOT_LEADING = -1;
 
-    private static final long SURVEY_PAUSE_MS = 50;
-    private static final long WATCH_PAUSE_MS = 500;
     private static final long SCRUB_PAUSE_MS = 5000;
 
     /** Called from any thread. No call may block. */
@@ -71,11 +70,9 @@ public final class Consensus implements AutoCloseable {
         long step() throws IOException;
     }
 
-    private final Candidacy candidacy;
     private final Listener listener;
     private final LocalLog log = new LocalLog();
-    private final RestartRule rule = new RestartRule(log::last);
-    private final CheckQuorum abdication = new CheckQuorum(log);
+    private final Participant participant;
     private final ClientId proposerId = ClientId.randomId();
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
     private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(3, Threads.named("raft-watcher"));
@@ -84,9 +81,6 @@ public final class Consensus implements AutoCloseable {
     private final LedgerMachine machine;
     private final CheckpointKeeper keeper;
     private final RaftServer server;
-    private final Survey survey;
-    private final Handover handover;
-    private final ElectionTimer vigil;
     private volatile boolean closed;
     private long calls;
 
@@ -95,7 +89,7 @@ public final class Consensus implements AutoCloseable {
             throws IOException {
         // Otherwise Ratis ends the process when a port is taken, or when any thread at all dies.
         ExitUtils.disableSystemExit();
-        candidacy = new Candidacy(members);
+        participant = new Participant(log, members, data, tuning, listener::estateIsCalm);
         this.listener = listener;
         Checkpoints checkpoints = new Checkpoints(data);
         RaftProperties properties =
@@ -107,12 +101,17 @@ public final class Consensus implements AutoCloseable {
         }
         addresses = new Addresses(members.addresses());
         machine = new LedgerMachine(data, founding, tuning, checkpoints, log, listener);
-        Refill refill =
-                new Refill(data, checkpoints, members::others, name -> Settings.dial(addresses.target(name), tls));
+        Refill refill = new Refill(
+                data,
+                checkpoints,
+                () -> participant.members().others(),
+                name -> Settings.dial(addresses.target(name), tls));
         keeper = new CheckpointKeeper(refill, new Scrub(checkpoints, SCRUB_PAUSE_MS), machine, log, listener::failed);
-        Transport.install(new Transport.Parts(addresses, rule, candidacy, log, keeper), properties, parameters);
+        Transport.install(new Transport.Parts(addresses, participant, keeper), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters, (services, types) -> services.addService(new CheckpointService(data, checkpoints)));
+                parameters,
+                (services, types) -> services.addService(new CheckpointService(data, checkpoints))
+                        .addTransportFilter(participant.connectionWatch()));
         RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(members.self()))
@@ -123,18 +122,17 @@ public final class Consensus implements AutoCloseable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         log.attach(server.getDivision(group));
-        Dialler dialler = (Dialler) server.getServerRpc();
-        survey = new Survey(members.others(), rule, log, dialler, data);
-        handover = new Handover(members.preferred(), tuning.probation(), log, dialler);
-        vigil = new ElectionTimer(members, rule, log, dialler);
     }
 
-    public void start() throws IOException {
+    /** {@code witnessesHeard} completes once the other nodes have had their chance to call {@link #witnessed}. */
+    public void start(CompletableFuture<?> witnessesHeard) throws IOException {
         server.start();
         keeper.start();
-        watcher.execute(() -> repeat(this::watch));
-        watcher.execute(() -> repeat(vigil::step));
-        watcher.execute(() -> repeat(abdication::step));
+        participant.start(witnessesHeard);
+        CheckQuorum checkQuorum = new CheckQuorum(log);
+        watcher.execute(() -> repeat(participant::maintain));
+        watcher.execute(() -> repeat(participant::watchLeader));
+        watcher.execute(() -> repeat(checkQuorum::step));
     }
 
     private void repeat(Chore chore) {
@@ -145,19 +143,6 @@ public final class Consensus implements AutoCloseable {
                 listener.failed(fault);
             }
         }
-    }
-
-    private long watch() throws IOException {
-        if (!log.division().getInfo().isAlive()) {
-            throw new IOException("Ratis has shut down. The log above gives its reason.");
-        }
-        if (rule.caughtUp()) {
-            handover.step(listener.estateIsCalm());
-            return WATCH_PAUSE_MS;
-        }
-        survey.step();
-        candidacy.stillBehind();
-        return SURVEY_PAUSE_MS;
     }
 
     /** Returns at once. The batch comes back to the listener as applied, or its epoch as lost. */
@@ -201,12 +186,13 @@ public final class Consensus implements AutoCloseable {
     /** The term in which this replica leads, or {@link #NOT_LEADING}. */
     public long leadingTerm() {
         DivisionInfo info = log.division().getInfo();
-        return info.isLeaderReady() ? info.getCurrentTerm() : NOT_LEADING;
+        return info.isLeaderReady() && participant.witnesses.satisfied() ? info.getCurrentTerm() : NOT_LEADING;
     }
 
     /** Whether it has won an election, even if it has committed nothing yet. */
     public boolean elected() {
-        return log.division().getInfo().isLeader();
+        DivisionInfo info = log.division().getInfo();
+        return info.isLeader() && (participant.witnesses.satisfied() || !info.isLeaderReady());
     }
 
     public @Nullable String leader() {
@@ -222,7 +208,17 @@ public final class Consensus implements AutoCloseable {
     /** Why it neither votes nor answers, or null once it has caught up. */
     public @Nullable String obstacle() {
         String copying = keeper.obstacle();
-        return copying != null || rule.caughtUp() ? copying : survey.obstacle();
+        return copying != null ? copying : participant.obstacle();
+    }
+
+    /** The last entry that is known here to be committed. */
+    public Position committed() {
+        return log.applied();
+    }
+
+    /** Takes note that a node has seen that entry of this cell's log committed. */
+    public void witnessed(String node, Position entry) {
+        participant.witnessed(node, entry);
     }
 
     /** Whether a stored file is damaged, and not yet replaced. */
@@ -236,6 +232,7 @@ public final class Consensus implements AutoCloseable {
 
     public void readdress(Members moved) {
         addresses.update(moved.addresses());
+        participant.use(moved);
     }
 
     @Override
@@ -243,6 +240,7 @@ public final class Consensus implements AutoCloseable {
         closed = true;
         watcher.shutdownNow();
         proposer.shutdownNow();
+        participant.close();
         keeper.close();
         try (tls) {
             server.close();

@@ -1,91 +1,234 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.raft.StatusPoller.Poll;
 import dev.tollgate.replica.store.Position;
 import java.io.IOException;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
-import org.apache.ratis.protocol.RaftGroupMemberId;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts an election as soon as one is due. Ratis looks only once in each timeout, and so takes up to two to notice that
- * a leader has gone. This only saves time: the votes are asked and given by Raft's rules and the restart rule, as ever.
+ * Decides when this replica starts an election. A follower that misses its leader polls all the others, which takes the
+ * place of a pre-vote: it shows whether the leader still runs, who would vote, and who should stand. This only saves
+ * time. The votes themselves are asked and given by Raft's rules and the restart rule.
  */
 final class ElectionTimer {
-    private static final long PERIOD_MS = 100;
+    /** A leader logs a tick five times a second, and sends a heartbeat twice. */
+    private static final long SUSPECT_MS = 350;
 
-    /** By now the other followers have given up on the leader too, and would vote. */
-    private static final long SILENCE_MS = Settings.ELECTION_MIN_MS + 150;
+    /** How long a leader that is merely silent keeps its place. One that has died is replaced at once. */
+    private static final long TIMEOUT_MS = 1100;
 
-    /** Each rank waits this much longer, so that the votes of a distant rival come first. */
-    private static final long TURN_MS = 300;
+    /** An older answer says too little about who would vote now. It allows for replicas a second apart. */
+    private static final long ANSWER_LIFE_MS = 1500;
 
-    private final Members members;
-    private final RestartRule rule;
+    /** How long each better-ranked replica is given to stand first, beyond the round trip to it. */
+    private static final long TURN_MS = 250;
+
+    /** When a whole cell starts, the others give the preferred replica this long. */
+    private static final long HEAD_START_MS = 2500;
+
+    /** A longer gap between two steps means that this process was held up. */
+    private static final long STALL_MS = 600;
+
+    private static final long CALM_STEP_MS = 100;
+    private static final long ALERT_STEP_MS = 10;
+
     private final LocalLog log;
-    private final Dialler dialler;
-    private boolean wasDue;
+    private final RestartRule rule;
+    private final LeaderContact contact;
+    private final StatusPoller poller;
+    private long steppedNanos = System.nanoTime();
+    private long unableNanos = steppedNanos;
+    private volatile long dueTerm;
+    private volatile long allowedTerm;
 
-    ElectionTimer(Members members, RestartRule rule, LocalLog log, Dialler dialler) {
-        this.members = members;
-        this.rule = rule;
+    ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller) {
         this.log = log;
-        this.dialler = dialler;
+        this.rule = rule;
+        this.contact = contact;
+        this.poller = poller;
     }
 
-    /** It takes two looks, since the first may come right after a pause of this process. Returns the next pause. */
-    long step() throws IOException {
-        DivisionInfo info = log.division().getInfo();
-        long term = info.getCurrentTerm();
-        RaftPeerId leader = info.getLeaderId();
+    /** Ratis's own timer starts the elections that {@link LocalLog#standNow} cannot, and asks here first. */
+    boolean grantsPreVote(long term) {
+        boolean due = term == dueTerm;
+        if (due) {
+            allowElection(term);
+        }
+        return due;
+    }
+
+    /** Ratis would otherwise go on from term to term for as long as its requests time out. */
+    boolean allowsElection(long term) {
+        return term <= allowedTerm;
+    }
+
+    void allowElection(long term) {
+        contact.awaitElection();
+        allowedTerm = term;
+    }
+
+    /** Returns the milliseconds until the next step. */
+    long step(Members members) throws IOException {
+        long now = System.nanoTime();
+        if (millis(now - steppedNanos) > STALL_MS) {
+            contact.discountSilence();
+        }
+        steppedNanos = now;
+        boolean leads = log.leads();
+        if (leads) {
+            contact.heardFrom(members.self());
+        }
+        PeerStatus.Contact own = contact.now();
+        if (leads
+                || !rule.knowsFloor()
+                || !(own.leaderGone() || own.silenceMs() > SUSPECT_MS || contact.interrupted())) {
+            unableNanos = now;
+            dueTerm = 0;
+            return CALM_STEP_MS;
+        }
+        members.others().forEach(poller::poll);
+        consider(members, now);
+        return ALERT_STEP_MS;
+    }
+
+    private void consider(Members members, long now) throws IOException {
+        LeaderContact.Sign sign = contact.last();
+        Map<String, Poll> polls = recentPolls(members, sign, now);
+        Poll ofLeader = sign.leader() == null ? null : polls.get(sign.leader());
+        if (members.self().equals(sign.leader()) || (ofLeader != null && showsLeaderGone(ofLeader))) {
+            contact.foundGone(sign);
+        }
+        PeerStatus.Contact own = contact.now();
+        long term = log.term();
+        boolean leaderless = (own.leaderGone() || own.silenceMs() > TIMEOUT_MS)
+                && polls.values().stream()
+                        .map(Poll::status)
+                        .noneMatch(one -> one != null && one.leads() && one.term() >= term);
         Position last = log.last();
-        boolean due = due(term, last);
-        if (due && wasDue && wouldWin(term, last, leader) && due(term, last)) {
-            RaftGroupMemberId self = log.division().getMemberId();
-            log.division()
-                    .getRaftServer()
-                    .startLeaderElection(Votes.takeOver(leader != null ? leader : self.getPeerId(), self, last));
+        if (!leaderless
+                || adoptLaterTerm(polls, term)
+                || !rule.mayStand(term + 1)
+                || !wouldWin(members, polls, last, now)) {
+            unableNanos = now;
+            dueTerm = 0;
+        } else if (millis(now - unableNanos) >= turnMs(members, polls, sign) && sign.equals(contact.last())) {
+            dueTerm = term + 1;
+            if (log.canStandNow()) {
+                allowElection(term + 1);
+                log.standNow();
+            }
         }
-        wasDue = due;
-        return PERIOD_MS;
     }
 
-    private boolean due(long term, Position last) {
-        DivisionInfo info = log.division().getInfo();
-        // Ratis takes the order to stand only if the log has an entry of the present term.
-        boolean endsInTerm = !last.equals(Position.NONE) && last.term() == term;
-        if (!info.isFollower() || info.getCurrentTerm() != term || !endsInTerm || !rule.mayStand(term + 1)) {
+    private Map<String, Poll> recentPolls(Members members, LeaderContact.Sign sign, long now) {
+        Map<String, Poll> polls = new HashMap<>();
+        for (String other : members.others()) {
+            Poll poll = poller.latest(other);
+            if (poll != null
+                    && poll.askedAfter(sign.atNanos())
+                    && millis(now - poll.answeredNanos()) < ANSWER_LIFE_MS) {
+                polls.put(other, poll);
+            }
+        }
+        return polls;
+    }
+
+    private static boolean showsLeaderGone(Poll poll) {
+        PeerStatus status = poll.status();
+        return poll.refused() || (status != null && status.details() != null && !status.leads());
+    }
+
+    /** The replica with the later term may be unable to win, and then nothing else would tell this one of it. */
+    private boolean adoptLaterTerm(Map<String, Poll> polls, long term) throws IOException {
+        long highest = polls.values().stream()
+                .map(Poll::status)
+                .mapToLong(status -> status == null ? 0 : status.term())
+                .max()
+                .orElse(0);
+        if (highest > term) {
+            log.saveTerm(highest);
+            contact.awaitElection();
+        }
+        return highest > term;
+    }
+
+    private boolean wouldWin(Members members, Map<String, Poll> polls, Position last, long now) {
+        Set<String> backers = polls.keySet().stream()
+                .filter(other -> hasLostLeader(polls.get(other), now) && !refuses(polls.get(other), last))
+                .collect(Collectors.toSet());
+        backers.add(members.self());
+        return log.voters().contains(members.self()) && log.isMajority(backers);
+    }
+
+    /** It allows for the time since the answer left, which saves a round trip. */
+    private static boolean hasLostLeader(@Nullable Poll poll, long now) {
+        PeerStatus status = poll == null ? null : poll.status();
+        if (poll == null || status == null) {
             return false;
         }
-        RaftPeerId leader = info.getLeaderId();
-        if (leader == null) {
-            // The whole cell may just have restarted, and then there is no leader to wait for.
-            return term == rule.floorTerm() && members.self().equals(members.preferred());
+        PeerStatus.Details details = status.details();
+        if (details == null) {
+            return !status.current();
         }
-        long silenceMs =
-                info.getRoleInfoProto().getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
-        return silenceMs > SILENCE_MS + TURN_MS * members.rankAfter(leader.toString());
+        long silenceMs = details.contact().silenceMs();
+        long ageMs = millis(now - poll.answeredNanos() + (poll.answeredNanos() - poll.askedNanos()) / 2);
+        return details.contact().leaderGone() || (silenceMs > SUSPECT_MS && silenceMs + ageMs > TIMEOUT_MS);
     }
 
-    /** A pre-vote, so that a replica that alone has lost touch disturbs nobody. */
-    private boolean wouldWin(long term, Position last, @Nullable RaftPeerId silent) {
-        long needed = members.others().size() / 2;
-        return members.others().stream()
-                        .filter(other -> !RaftPeerId.valueOf(other).equals(silent) && wouldVote(other, term, last))
-                        .limit(needed)
-                        .count()
-                == needed;
-    }
-
-    private boolean wouldVote(String other, long term, Position last) {
-        try {
-            RequestVoteReplyProto reply =
-                    dialler.requestVote(Votes.preVote(log.division().getMemberId(), other, term, last));
-            return reply.getServerReply().getSuccess() && reply.getTerm() <= term;
-        } catch (IOException | StatusRuntimeException unreachable) {
+    /** Whether the poll shows that a candidate with such a log would not get that replica's vote. */
+    private static boolean refuses(@Nullable Poll poll, Position candidateLast) {
+        if (poll == null) {
             return false;
         }
+        PeerStatus status = poll.status();
+        if (status == null) {
+            return true;
+        }
+        Position least = status.details() == null
+                ? status.last()
+                : status.details().readiness().votesFor();
+        return least == null || !candidateLast.reaches(least);
+    }
+
+    /** Two candidates at once would split the vote, so each better-ranked one that might win goes first. */
+    private long turnMs(Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {
+        long turnMs = contact.hasHadLeader() || members.self().equals(members.preferred()) ? 0 : HEAD_START_MS;
+        for (String other : members.others()) {
+            Poll poll = polls.get(other);
+            if (members.outranks(other, members.self())
+                    && !other.equals(sign.leader())
+                    && mightWin(other, members, polls, sign)) {
+                turnMs += TURN_MS + (poll == null ? 0 : millis(poll.answeredNanos() - poll.askedNanos()));
+            }
+        }
+        return turnMs;
+    }
+
+    private boolean mightWin(String rival, Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {
+        Poll poll = polls.get(rival);
+        if (poll == null) {
+            return true;
+        }
+        PeerStatus status = poll.status();
+        if (status == null
+                || (status.details() != null && !status.details().readiness().mayStand())) {
+            return false;
+        }
+        Set<String> backers = members.others().stream()
+                .filter(other -> !other.equals(sign.leader()) && !refuses(polls.get(other), status.last()))
+                .collect(Collectors.toSet());
+        if (status.last().reaches(log.last())) {
+            backers.add(members.self());
+        }
+        return log.isMajority(backers);
+    }
+
+    private static long millis(long nanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nanos);
     }
 }

@@ -81,7 +81,7 @@ final class LedgerMachine extends BaseStateMachine {
             if (!latest.hasAllChecksums()) {
                 schedule.want();
             }
-            setLastAppliedTermIndex(Votes.termIndex(latest.position()));
+            setLastAppliedTermIndex(RaftMessages.termIndex(latest.position()));
         }
         return new State(history, new Ledger(snapshot, history), schedule, new Proposal.Joiner());
     }
@@ -198,7 +198,7 @@ final class LedgerMachine extends BaseStateMachine {
         }
         try {
             storage.saved(checkpoints.adopt(copied.folder(), copied.position()).position());
-            return CompletableFuture.completedFuture(Votes.termIndex(copied.position()));
+            return CompletableFuture.completedFuture(RaftMessages.termIndex(copied.position()));
         } catch (IOException fault) {
             listener.failed(fault);
             return CompletableFuture.failedFuture(fault);

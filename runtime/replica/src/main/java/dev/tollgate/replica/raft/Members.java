@@ -16,6 +16,8 @@ import org.apache.ratis.protocol.RaftPeer;
  * @param preferred the one that should lead
  */
 public record Members(String self, Map<String, String> addresses, String preferred) {
+    private static final int GROWN_SIZE = 5;
+
     public static Members of(NodeConfig config, Cell cell) {
         Map<String, String> addresses = new TreeMap<>();
         TreeMap<String, String> sites = new TreeMap<>(Map.of(config.name(), config.site()));
@@ -30,11 +32,11 @@ public record Members(String self, Map<String, String> addresses, String preferr
                 sites.put(peer.name(), peer.site());
             }
         }
-        if (sites.size() != cell.replicaSites().size()) {
+        if (sites.size() != cell.replicaSites().size() && sites.size() != GROWN_SIZE) {
             throw new InvalidInputException(
                     "peers",
                     "gives cell '" + cell.name() + "' the replicas " + sites.keySet() + ", but it was founded with "
-                            + cell.replicaSites().size() + ". List them all.");
+                            + cell.replicaSites().size() + ". List them all, or five to make it grow.");
         }
         String preferred = sites.keySet().stream()
                 .filter(name -> cell.replicaSites().get(0).equals(sites.get(name)))
@@ -47,21 +49,26 @@ public record Members(String self, Map<String, String> addresses, String preferr
         return List.copyOf(addresses.keySet());
     }
 
-    /** How many others come before this replica as the leader's successor: the preferred one, and then by name. */
-    long rankAfter(String leader) {
-        return addresses.keySet().stream()
-                .filter(other -> !other.equals(leader) && outranks(other, self))
-                .count();
+    List<String> all() {
+        return Stream.concat(Stream.of(self), addresses.keySet().stream())
+                .sorted()
+                .toList();
     }
 
+    int size() {
+        return addresses.size() + 1;
+    }
+
+    /** As the leader's successor: the preferred one first, and then by name, which is by nearness. */
     boolean outranks(String one, String other) {
         return one.equals(preferred) || (!other.equals(preferred) && one.compareTo(other) < 0);
     }
 
     List<RaftPeer> peers() {
-        return Stream.concat(Stream.of(self), addresses.keySet().stream())
-                .sorted()
-                .map(name -> RaftPeer.newBuilder().setId(name).setAddress(name).build())
-                .toList();
+        return all().stream().map(Members::peer).toList();
+    }
+
+    static RaftPeer peer(String name) {
+        return RaftPeer.newBuilder().setId(name).setAddress(name).build();
     }
 }

@@ -1,74 +1,78 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.function.Supplier;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica may do, given that its disk may be old. It is checked in testing/spin/restart.
  *
- * <p>It takes no part until every other replica has told it where it stands. The highest term and position among them
- * are its floor, which covers any vote or acknowledgement that it gave and has forgotten.
+ * <p>It takes no part until {@link Recovery} has found its floor: a term and a position that cover any vote or
+ * acknowledgement that it gave and has forgotten.
  */
 final class RestartRule {
-    private record Floor(long term, Position position) {}
+    record Floor(long term, Position position) {}
 
-    private final Supplier<Position> ownLast;
-    private @Nullable Floor floor;
-    private boolean caughtUp;
+    private final LocalLog log;
+    private final Witnesses witnesses;
+    private volatile @Nullable Floor floor;
+    private volatile boolean caughtUp;
 
-    RestartRule(Supplier<Position> ownLast) {
-        this.ownLast = ownLast;
+    RestartRule(LocalLog log, Witnesses witnesses) {
+        this.log = log;
+        this.witnesses = witnesses;
     }
 
-    /** {@code term} is the highest of the others' and its own, and must be on its disk by now. */
-    synchronized void learn(long term, Collection<Standing> others) {
-        floor = new Floor(
-                term,
-                others.stream()
-                        .map(Standing::last)
-                        .max(Comparator.naturalOrder())
-                        .orElse(Position.NONE));
+    void learn(Floor found) {
+        floor = found;
     }
 
-    /** A log needs a leader, and a leader a majority of votes. So if a majority has no term, it has lost its disks. */
-    static boolean majorityWasEmptied(Collection<Standing> all) {
-        return all.stream().anyMatch(one -> !one.last().equals(Position.NONE))
-                && 2 * all.stream().filter(one -> one.term() == 0).count() > all.size();
-    }
-
-    synchronized boolean knowsFloor() {
+    boolean knowsFloor() {
         return floor != null;
     }
 
-    synchronized long floorTerm() {
-        return floor == null ? 0 : floor.term;
+    long floorTerm() {
+        Floor known = floor;
+        return known == null ? 0 : known.term;
     }
 
-    synchronized Position floorPosition() {
-        return floor == null ? Position.NONE : floor.position;
+    Position floorPosition() {
+        Floor known = floor;
+        return known == null ? Position.NONE : known.position;
     }
 
     /** Once true it stays so: from there on plain Raft holds. */
     boolean caughtUp() {
-        Position last = ownLast.get();
-        synchronized (this) {
-            caughtUp |= floor != null && last.reaches(floor.position);
-            return caughtUp;
+        if (!caughtUp && knowsFloor() && log.term() >= floorTerm() && log.last().reaches(floorPosition())) {
+            caughtUp = true;
         }
+        return caughtUp;
     }
 
-    synchronized boolean mayFollow(long leaderTerm) {
-        return floor != null && leaderTerm >= floor.term;
+    /** Once the floor's term is saved, Ratis itself turns an earlier leader away, and so makes it step down. */
+    boolean mayFollow(long leaderTerm) {
+        return knowsFloor() && Math.max(leaderTerm, log.term()) >= floorTerm();
     }
 
     boolean mayVoteFor(long term, Position candidateLast) {
-        return knowsFloor() && term > floorTerm() && (caughtUp() || candidateLast.reaches(floorPosition()));
+        return knowsFloor() && term > floorTerm() && candidateLast.reaches(beyondOwnLog());
     }
 
     boolean mayStand(long term) {
-        return caughtUp() && term > floorTerm();
+        return caughtUp()
+                && term > floorTerm()
+                && !witnesses.contradicted()
+                && log.last().reaches(witnesses.ahead());
+    }
+
+    /** The shortest log that it would vote for, or null if it does not vote yet. */
+    @Nullable
+    Position votesFor() {
+        return knowsFloor() ? Collections.max(List.of(log.last(), beyondOwnLog())) : null;
+    }
+
+    private Position beyondOwnLog() {
+        return Collections.max(List.of(caughtUp() ? Position.NONE : floorPosition(), witnesses.ahead()));
     }
 }

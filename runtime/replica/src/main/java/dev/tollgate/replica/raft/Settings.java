@@ -25,11 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Ratis's settings. journal/replication.md gives the reasons at length. */
 final class Settings {
-    /** A follower votes for no other until its leader has been silent for this long. */
+    /** Of Ratis's own timer, which stands in where the {@link ElectionTimer} cannot start an election itself. */
     static final long ELECTION_MIN_MS = 1000;
 
     static final long ELECTION_MAX_MS = 1600;
     static final int MAX_ENTRY_BYTES = 2 * Proposal.MAX_BYTES;
+
+    /** Several times what the leader's undecided queries can take on the heap, since their text may be longer encoded. */
+    static final long MAX_PENDING_BYTES = 1L << 30;
 
     /** The default leaves a long link nearly idle. */
     private static final SizeInBytes FLOW_CONTROL_WINDOW = SizeInBytes.valueOf("16MB");
@@ -122,6 +125,8 @@ final class Settings {
         RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        // The leader bounds its undecided queries, and sheds load by its own rules. A refusal here would end its epoch.
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf(MAX_PENDING_BYTES));
         // No proposal is ever sent twice.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
     }

@@ -13,11 +13,11 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 
-/** Ratis's gRPC transport, with the {@link Gate}, {@link Dialler} and {@link Appender} fitted. */
+/** Ratis's gRPC transport, with the {@link InboundFilter}, {@link OutboundFilter} and {@link Appender} fitted. */
 public final class Transport implements RpcType {
     private static final String PARTS = "tollgate.transport";
 
-    record Parts(Addresses addresses, RestartRule rule, Candidacy candidacy, LocalLog log, CheckpointKeeper keeper) {}
+    record Parts(Addresses addresses, Participant participant, CheckpointKeeper keeper) {}
 
     static void install(Parts parts, RaftProperties properties, Parameters parameters) {
         RaftConfigKeys.Rpc.setType(properties, new Transport());
@@ -41,9 +41,9 @@ public final class Transport implements RpcType {
 
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer server) {
-                RaftServer gated = Gate.around(server, parts.rule, parts.candidacy, parts.log, parts.keeper);
+                RaftServer gated = InboundFilter.around(server, parts.participant, parts.keeper);
                 GrpcServicesImpl grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(gated);
-                return new Dialler(grpc, parts.addresses, parts.rule, parts.candidacy);
+                return new OutboundFilter(grpc, parts.addresses, parts.participant);
             }
 
             @Override

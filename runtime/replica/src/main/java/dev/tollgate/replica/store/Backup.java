@@ -11,7 +11,7 @@ import java.util.UUID;
 
 /**
  * Copies a replica's folder, from another process, while the replica runs. The copy is a data folder as it stands: a
- * replica that starts on it catches up, as after any start.
+ * replica that starts on it catches up, as after any start. It is marked, so that a cell of backups does not serve.
  */
 public final class Backup {
     private static final int ATTEMPTS = 5;
@@ -33,7 +33,9 @@ public final class Backup {
             for (Path entry : Folders.walk(frozen.root())) {
                 Files.copy(entry, draft.resolve(frozen.root().relativize(entry)));
             }
-            verify(new DataFolder(draft, source.identity()), source.scratch());
+            DataFolder copy = new DataFolder(draft, source.identity());
+            Files.createFile(copy.backupMark());
+            verify(copy, source.scratch());
             Folders.publish(draft, whole);
         } finally {
             Folders.delete(frozen.root());

@@ -1,7 +1,10 @@
 package dev.tollgate.replica.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.InvalidInputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -99,6 +102,40 @@ public record DataFolder(Path root, Identity identity) {
     /** Where a checkpoint of another replica is collected. It outlasts a restart. */
     public Path incoming() {
         return root.resolve("incoming");
+    }
+
+    /** Marks a backup, until a replica that was started on it has caught up. */
+    public Path backupMark() {
+        return root.resolve("backup");
+    }
+
+    /** Stands for a founding ticket that has been handed in, until the log has its first entry. */
+    public Path founderMark() {
+        return root.resolve("founder");
+    }
+
+    /** Takes the ticket in, if there is one. It is gone from its folder before it can have any effect. */
+    public void redeem(Path ticket) throws IOException {
+        if (!Files.exists(ticket)) {
+            return;
+        }
+        Folders.sync(Files.write(founderMark(), new byte[0]));
+        Folders.sync(root);
+        try {
+            remove(ticket);
+        } catch (IOException fault) {
+            remove(founderMark());
+            throw new InvalidInputException(
+                    "",
+                    "The founding ticket cannot be deleted, so it could be used twice: " + fault
+                            + ". Let the replica write to that folder. If the cell has run before, delete the ticket.");
+        }
+    }
+
+    /** Deletes a file, in a way that survives a power loss. */
+    public void remove(Path file) throws IOException {
+        Files.deleteIfExists(file);
+        Folders.sync(requireNonNull(file.toAbsolutePath().getParent()));
     }
 
     /** The running replica deletes it as it obeys. One that is there at a start is deleted unheard. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class CellRoute {
         Connection<Envelope> connectionTo(String name);
 
         /** This node's question to them. */
-        Envelope.WhoLeads whoLeads();
+        Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen);
 
         /** False if the envelope was dropped. */
         boolean send(String name, Envelope envelope);
@@ -48,6 +49,7 @@ final class CellRoute {
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();
 
+    private final AtomicReference<Envelope.@Nullable Commit> seen = new AtomicReference<>();
     private volatile @Nullable String leader;
     private volatile long searchedAtMs = -SEARCH_EVERY_MS;
 
@@ -96,6 +98,7 @@ final class CellRoute {
 
     /** Hearsay is taken only when there is nothing better, since a follower is the last to learn of a death. */
     void hinted(Envelope.Leads hint) {
+        witness(hint.committed());
         String known = leader;
         if (hint.leader().equals(known) || (!hint.firsthand() && doubtful(hint.leader()))) {
             return;
@@ -152,7 +155,7 @@ final class CellRoute {
         Request request = call.request instanceof Request.Submit submit
                 ? new Request.Submit(submit.query(), call.deadline.remainingMs())
                 : call.request;
-        if (!replicas.send(target, new Envelope.Ask(cell, call.number, request, call.events))) {
+        if (!replicas.send(target, new Envelope.Ask(cell, call.number, request, call.events, seen.get()))) {
             park(call);
         }
     }
@@ -171,7 +174,19 @@ final class CellRoute {
         finish(new Envelope.Reply(cell, call.number, new Answer.Unavailable(why), null));
     }
 
+    /** This node's question to the replicas, with what it has seen of their log. */
+    Envelope.WhoLeads question() {
+        return replicas.whoLeads(seen.get());
+    }
+
+    private void witness(Envelope.@Nullable Commit committed) {
+        if (committed != null && committed.follows(seen.get())) {
+            seen.updateAndGet(before -> committed.follows(before) ? committed : before);
+        }
+    }
+
     void finish(Envelope.Reply reply) {
+        witness(reply.committed());
         Call call = calls.remove(reply.call());
         if (call != null) {
             call.done.accept(reply);
@@ -182,7 +197,7 @@ final class CellRoute {
         long now = Monotonic.millis();
         if (now - searchedAtMs >= SEARCH_EVERY_MS) {
             searchedAtMs = now;
-            replicas.names().forEach(name -> replicas.send(name, replicas.whoLeads()));
+            replicas.names().forEach(name -> replicas.send(name, question()));
         }
     }
 

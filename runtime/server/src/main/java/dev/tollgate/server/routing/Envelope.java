@@ -19,26 +19,62 @@ public sealed interface Envelope {
      *
      * @param cell named so that a wrong address can never get an ID decided away from its home
      * @param events what to read from the history once the request, a sync, is done
+     * @param seen the furthest that the sender has seen the cell commit
      */
     @JsonTypeName("Ask")
     record Ask(
-            int cell, long call, Request request, @Nullable EventRange events) implements Envelope {}
+            int cell,
+            long call,
+            Request request,
+            @Nullable EventRange events,
+            @Nullable Commit seen) implements Envelope {}
 
     /** The reply to an {@link Ask}. The page of events is in its public form. */
     @JsonTypeName("Reply")
-    record Reply(int cell, long call, Answer answer, byte @Nullable [] page) implements Envelope {}
+    record Reply(
+            int cell,
+            long call,
+            Answer answer,
+            byte @Nullable [] page,
+            @Nullable Commit committed) implements Envelope {
+        /** From this node itself. */
+        public Reply(int cell, long call, Answer answer, byte @Nullable [] page) {
+            this(cell, call, answer, page, null);
+        }
+    }
 
     /** In place of a {@link Reply}, from a node that does not lead, or has stopped leading. */
     @JsonTypeName("Declined")
     record Declined(int cell, long call, String by, String why) implements Envelope {}
 
-    /** To all the replicas of a cell, with the highest feature level that the sender can run. Only the leader answers. */
+    /**
+     * To all the replicas of a cell. Only the leader answers.
+     *
+     * @param featureLevel the highest that the sender can run
+     * @param seen the furthest that the sender has seen the cell commit
+     * @param startingIn from a replica that has just started, to any node: its cell, about which it wants to be asked
+     */
     @JsonTypeName("WhoLeads")
-    record WhoLeads(@Nullable String node, int featureLevel) implements Envelope {}
+    record WhoLeads(
+            @Nullable String node,
+            int featureLevel,
+            @Nullable Commit seen,
+            @Nullable Integer startingIn) implements Envelope {}
 
     /** A hint, firsthand if it comes from the leader itself. A replica also gives it when it is taken for the leader. */
     @JsonTypeName("Leads")
-    record Leads(int cell, String leader, boolean firsthand) implements Envelope {}
+    record Leads(
+            int cell,
+            String leader,
+            boolean firsthand,
+            @Nullable Commit committed) implements Envelope {}
+
+    /** An entry of a cell's log that is committed. If all its replicas go back in time, other nodes still know of it. */
+    record Commit(int cell, long term, long index) {
+        boolean follows(@Nullable Commit other) {
+            return other == null || term > other.term || (term == other.term && index > other.index);
+        }
+    }
 
     /** Up to {@code limit} events that follow {@code after}. */
     record EventRange(long after, int limit) {}

@@ -4,6 +4,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Event;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,17 @@ public interface LocalReplica extends AutoCloseable {
     }
 
     List<Event> events(long after, int limit);
+
+    /** The last entry that it knows to be committed. */
+    default Position committed() {
+        return Position.NONE;
+    }
+
+    /** A node has seen that entry of the cell's log committed. */
+    default void witnessed(String node, Position entry) {}
+
+    /** The other nodes have had their say since this one started. */
+    default void witnessesHeard() {}
 
     void readdress(NodeConfig config);
 

@@ -4,8 +4,10 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Event;
+import dev.tollgate.replica.store.Position;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaDesk {
     private static final int FULL_PAGE_BYTES = 4 << 20;
     private static final int MAX_PAGE_READS = 64;
+    private static final String SOME_NODE = "another node";
 
     private final Vertx vertx;
     private final String name;
@@ -36,11 +39,25 @@ final class ReplicaDesk {
             if (tell.message() instanceof Message.Gossip) {
                 correct(back);
             }
-        } else if (!(envelope instanceof Envelope.WhoLeads)) {
+        } else if (envelope instanceof Envelope.WhoLeads question) {
+            witnessed(Objects.requireNonNullElse(question.node(), SOME_NODE), question.seen());
+            if (name.equals(replica.leader())) {
+                back.accept(new Envelope.Leads(cell, name, true, replica.obstacle() == null ? committed() : null));
+            }
+        } else {
             throw new IllegalArgumentException("A replica cannot take " + envelope.getClass());
-        } else if (name.equals(replica.leader())) {
-            back.accept(new Envelope.Leads(cell, name, true));
         }
+    }
+
+    private void witnessed(String node, Envelope.@Nullable Commit seen) {
+        if (seen != null && seen.cell() == cell) {
+            replica.witnessed(node, new Position(seen.term(), seen.index()));
+        }
+    }
+
+    private Envelope.Commit committed() {
+        Position entry = replica.committed();
+        return new Envelope.Commit(cell, entry.term(), entry.index());
     }
 
     private void serve(Envelope.Ask ask, Consumer<Envelope> back) {
@@ -48,6 +65,7 @@ final class ReplicaDesk {
             back.accept(new Envelope.Declined(ask.cell(), ask.call(), name, name + " is a replica of another cell."));
             return;
         }
+        witnessed(SOME_NODE, ask.seen());
         replica.request(ask.request(), answer -> {
             if (answer instanceof Answer.Unavailable unavailable) {
                 back.accept(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
@@ -64,7 +82,7 @@ final class ReplicaDesk {
     private void correct(Consumer<Envelope> back) {
         String leader = replica.leader();
         if (leader != null && !leader.equals(name)) {
-            back.accept(new Envelope.Leads(cell, leader, false));
+            back.accept(new Envelope.Leads(cell, leader, false, null));
         }
     }
 
@@ -95,7 +113,7 @@ final class ReplicaDesk {
         return page.appendString("]}").getBytes();
     }
 
-    private static Envelope.Reply reply(Envelope.Ask ask, Answer answer, byte @Nullable [] page) {
-        return new Envelope.Reply(ask.cell(), ask.call(), answer, page);
+    private Envelope.Reply reply(Envelope.Ask ask, Answer answer, byte @Nullable [] page) {
+        return new Envelope.Reply(ask.cell(), ask.call(), answer, page, committed());
     }
 }

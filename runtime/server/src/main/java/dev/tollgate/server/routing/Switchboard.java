@@ -18,6 +18,7 @@ import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,6 +35,8 @@ public final class Switchboard implements Agent.Network {
     private final List<CellRoute> routes = new ArrayList<>();
 
     private final ReportedLevels levels = new ReportedLevels();
+
+    private final WitnessCall witnessCall = new WitnessCall();
 
     private volatile Peers peers;
     private volatile @Nullable ReplicaDesk desk;
@@ -64,6 +67,15 @@ public final class Switchboard implements Agent.Network {
 
     public void serveAsReplica(int cell, LocalReplica replica) {
         desk = new ReplicaDesk(loops.vertx(), config.name(), cell, replica);
+        Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell);
+        witnessCall.start(
+                loops.vertx(),
+                peers.serving().stream()
+                        .filter(peer -> !Objects.equals(peer.cell(), config.cell()))
+                        .map(NodeConfig.Peer::name)
+                        .toList(),
+                node -> send(node, call),
+                replica::witnessesHeard);
     }
 
     public void usePeers(Peers changed) {
@@ -142,8 +154,15 @@ public final class Switchboard implements Agent.Network {
             routes.get(declined.cell()).declined(declined);
         } else if (envelope instanceof Envelope.Leads hint) {
             routes.get(hint.cell()).hinted(hint);
+        } else if (envelope instanceof Envelope.WhoLeads call && call.startingIn() != null) {
+            if (call.startingIn() < routes.size()) {
+                back.accept(routes.get(call.startingIn()).question());
+            }
         } else if (replica != null) {
             replica.receive(envelope, back);
+            if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
+                witnessCall.heard(question.node());
+            }
         } else if (envelope instanceof Envelope.Tell tell) {
             agent.accept(tell.message());
         } else if (envelope instanceof Envelope.Ask ask) {
@@ -196,8 +215,8 @@ public final class Switchboard implements Agent.Network {
         }
 
         @Override
-        public Envelope.WhoLeads whoLeads() {
-            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST);
+        public Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen) {
+            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, seen, null);
         }
 
         @Override

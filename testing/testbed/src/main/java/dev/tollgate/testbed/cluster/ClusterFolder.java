@@ -2,6 +2,7 @@ package dev.tollgate.testbed.cluster;
 
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.transport.FoundingTicket;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,8 +29,16 @@ record ClusterFolder(Path root) {
         return root.resolve("plan.json");
     }
 
+    Path configs() {
+        return root.resolve("config");
+    }
+
     Path config(String node) {
-        return root.resolve("config").resolve(node + ".json");
+        return configs().resolve(node + ".json");
+    }
+
+    Path ticket(String replica) {
+        return FoundingTicket.of(configs(), replica);
     }
 
     Path log(String node) {

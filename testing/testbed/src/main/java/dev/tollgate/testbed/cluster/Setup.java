@@ -6,6 +6,7 @@ import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.transport.NodeConfig;
@@ -108,9 +109,16 @@ final class Setup {
         Wiring wiring = wiring(plan);
         List<Node> nodes = new ArrayList<>();
         List<Member> members = plan.members();
+        List<String> founded = Files.exists(folder.planFile())
+                ? readPlan(folder).latest().cells().stream().map(Cell::name).toList()
+                : List.of();
+        Files.createDirectories(folder.configs());
         for (int i = 0; i < members.size(); i++) {
             NodeConfig config = wiring.nodes().get(i);
             Member member = members.get(i);
+            if (member.replica() && !founded.contains(member.cell())) {
+                Files.write(folder.ticket(member.name()), new byte[0]);
+            }
             ClusterFolder.replace(folder.config(member.name()), config);
             nodes.add(Node.notStarted(member, "http://" + config.listen().http(), dataDir(member.name())));
         }

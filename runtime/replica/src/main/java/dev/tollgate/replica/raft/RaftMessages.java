@@ -1,6 +1,10 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.formats.Binary;
 import dev.tollgate.replica.store.Position;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -9,31 +13,43 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds and reads Ratis's vote messages. A survey travels as one too, so that it shares Raft's connections and their
- * security: it is a pre-vote for term -1, which Ratis never sees.
+ * Builds and reads Ratis's messages. A status poll travels as a vote request, so that it shares Raft's connections and
+ * their security: it is a pre-vote for term -1, which Ratis never sees. What Ratis has no field for goes in a field that
+ * it does not know, and so passes over.
  */
-final class Votes {
-    private static final long SURVEY_TERM = -1;
+final class RaftMessages {
+    /** That of a sender of release 0.1, which names none. */
+    static final long NO_INCARNATION = 0;
 
-    private Votes() {}
+    private static final long POLL_TERM = -1;
+    private static final int EXTRA_FIELD = 7400;
 
-    static RequestVoteRequestProto survey(RaftGroupMemberId from, String to) {
-        return request(from, to, SURVEY_TERM).toBuilder().setPreVote(true).build();
+    private RaftMessages() {}
+
+    static RequestVoteRequestProto poll(RaftGroupMemberId from, String to) {
+        return request(from, to, POLL_TERM).toBuilder().setPreVote(true).build();
     }
 
-    static RequestVoteRequestProto surveyBefore(RequestVoteRequestProto preVote) {
-        return preVote.toBuilder().setCandidateTerm(SURVEY_TERM).build();
-    }
-
-    static RequestVoteRequestProto preVote(RaftGroupMemberId from, String to, long term, Position last) {
-        return request(from, to, term).toBuilder()
-                .setPreVote(true)
-                .setCandidateLastEntry(termIndex(last).toProto())
+    /** Adds the sender's incarnation. */
+    static RaftRpcRequestProto signed(RaftRpcRequestProto header, long incarnation) {
+        return header.toBuilder()
+                .setUnknownFields(extra(UnknownFieldSet.Field.newBuilder().addFixed64(incarnation)))
                 .build();
+    }
+
+    static long incarnation(RaftRpcRequestProto header) {
+        List<Long> values = header.getUnknownFields().getField(EXTRA_FIELD).getFixed64List();
+        return values.isEmpty() ? NO_INCARNATION : values.get(0);
+    }
+
+    private static UnknownFieldSet extra(UnknownFieldSet.Field.Builder field) {
+        return UnknownFieldSet.newBuilder().addField(EXTRA_FIELD, field.build()).build();
     }
 
     /** What a leader sends to the replica that should stand at once. */
@@ -53,22 +69,37 @@ final class Votes {
                 .build();
     }
 
-    static boolean isSurvey(RequestVoteRequestProto request) {
-        return request.getCandidateTerm() == SURVEY_TERM;
+    static boolean isPoll(RequestVoteRequestProto request) {
+        return request.getCandidateTerm() == POLL_TERM;
     }
 
-    static RequestVoteReplyProto surveyReply(RequestVoteRequestProto survey, Standing standing) {
+    static RequestVoteReplyProto pollReply(RequestVoteRequestProto poll, PeerStatus status) {
+        ByteString details = ByteString.copyFrom(Binary.encode(requireNonNull(status.details())));
         return RequestVoteReplyProto.newBuilder()
-                .setServerReply(header(survey).setCallId(standing.incarnation()).setSuccess(standing.current()))
-                .setTerm(standing.term())
-                .setLastEntry(termIndex(standing.last()).toProto())
+                .setServerReply(header(poll).setCallId(status.incarnation()).setSuccess(status.current()))
+                .setTerm(status.term())
+                .setLastEntry(termIndex(status.last()).toProto())
+                .setUnknownFields(extra(UnknownFieldSet.Field.newBuilder().addLengthDelimited(details)))
                 .build();
     }
 
-    static Standing standing(RequestVoteReplyProto reply) {
+    static PeerStatus status(RequestVoteReplyProto reply) {
         RaftRpcReplyProto header = reply.getServerReply();
-        Position last = position(TermIndex.valueOf(reply.getLastEntry()));
-        return new Standing(header.getCallId(), reply.getTerm(), last, header.getSuccess());
+        List<ByteString> details =
+                reply.getUnknownFields().getField(EXTRA_FIELD).getLengthDelimitedList();
+        return new PeerStatus(
+                header.getCallId(),
+                reply.getTerm(),
+                position(TermIndex.valueOf(reply.getLastEntry())),
+                header.getSuccess(),
+                details.isEmpty() ? null : Binary.decode(details.get(0).toByteArray(), PeerStatus.Details.class));
+    }
+
+    static RequestVoteReplyProto grant(RequestVoteRequestProto preVote) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(header(preVote).setSuccess(true))
+                .setTerm(preVote.getCandidateTerm())
+                .build();
     }
 
     /** A candidate in an earlier term than {@code term} moves up to it. */

@@ -10,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -22,28 +23,27 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 
-/** Stands between the network and Ratis, and lets in only what the restart rule allows. */
-final class Gate implements InvocationHandler {
+/** Stands between the network and Ratis, and lets in only what the restart rule allows, from the right processes. */
+final class InboundFilter implements InvocationHandler {
     private final RaftServer server;
+    private final Participant participant;
     private final RestartRule rule;
-    private final Candidacy candidacy;
     private final LocalLog log;
     private final CheckpointKeeper keeper;
 
-    private Gate(RaftServer server, RestartRule rule, Candidacy candidacy, LocalLog log, CheckpointKeeper keeper) {
+    private InboundFilter(RaftServer server, Participant participant, CheckpointKeeper keeper) {
         this.server = server;
-        this.rule = rule;
-        this.candidacy = candidacy;
-        this.log = log;
+        this.participant = participant;
         this.keeper = keeper;
+        rule = participant.rule;
+        log = participant.log;
     }
 
-    static RaftServer around(
-            RaftServer server, RestartRule rule, Candidacy candidacy, LocalLog log, CheckpointKeeper keeper) {
+    static RaftServer around(RaftServer server, Participant participant, CheckpointKeeper keeper) {
         return (RaftServer) Proxy.newProxyInstance(
                 RaftServer.class.getClassLoader(),
                 new Class<?>[] {RaftServer.class},
-                new Gate(server, rule, candidacy, log, keeper));
+                new InboundFilter(server, participant, keeper));
     }
 
     /** Ratis's client and admin services share the port. Nothing uses them, so they are shut. */
@@ -67,42 +67,53 @@ final class Gate implements InvocationHandler {
         if (!log.division().getMemberId().equals(RaftGroupMemberId.valueOf(RaftPeerId.valueOf(meant), group))) {
             throw new IOException("its address leads to " + server.getId() + ", or to another cluster or cell");
         }
-        if (Votes.isSurvey(request)) {
-            return Votes.surveyReply(request, log.standing(rule.caughtUp()));
+        PeerStatus.Callback callback = callBack(request.getServerRequest());
+        if (RaftMessages.isPoll(request)) {
+            return RaftMessages.pollReply(request, participant.status(callback));
         }
-        Position candidateLast = Votes.position(TermIndex.valueOf(request.getCandidateLastEntry()));
-        if (!rule.mayVoteFor(Votes.electionTerm(request), candidateLast) || outrun(request, candidateLast)) {
-            return Votes.refusal(request, rule.floorTerm());
+        Position candidateLast = RaftMessages.position(TermIndex.valueOf(request.getCandidateLastEntry()));
+        if (callback.reached() != PeerStatus.Reached.THE_ASKER
+                || !rule.mayVoteFor(RaftMessages.electionTerm(request), candidateLast)) {
+            return RaftMessages.refusal(request, rule.floorTerm());
+        }
+        RequestVoteReplyProto reply = server.requestVote(request);
+        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+            participant.contact.awaitElection();
         }
         // A Ratis candidate ignores the vote of an empty log. This one was cast as if the log reached the floor.
-        return server.requestVote(request).toBuilder().clearLastEntry().build();
-    }
-
-    private boolean outrun(RequestVoteRequestProto request, Position candidateLast) {
-        return request.getPreVote()
-                && log.last().reaches(candidateLast)
-                && candidacy.insistAgainst(
-                        request.getServerRequest().getRequestorId().toStringUtf8());
+        return reply.toBuilder().clearLastEntry().build();
     }
 
     private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request) throws IOException {
-        require(rule.mayFollow(request.getLeaderTerm()));
+        admitLeader(request.getServerRequest(), request.getLeaderTerm());
         return server.appendEntriesAsync(request);
     }
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request) throws IOException {
-        require(rule.mayFollow(request.getLeaderTerm()));
+        admitLeader(request.getServerRequest(), request.getLeaderTerm());
         return keeper.answer(request, server);
     }
 
+    private void admitLeader(RaftRpcRequestProto header, long term) throws ServerNotReadyException {
+        require(callBack(header).reached() == PeerStatus.Reached.THE_ASKER && rule.mayFollow(term));
+        if (term >= log.term()) {
+            participant.contact.heardFrom(header.getRequestorId().toStringUtf8());
+        }
+    }
+
     private StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request) throws IOException {
-        require(rule.caughtUp());
+        require(callBack(request.getServerRequest()).reached() == PeerStatus.Reached.THE_ASKER && rule.caughtUp());
+        participant.timer.allowElection(log.term() + 1);
         return server.startLeaderElection(request);
+    }
+
+    private PeerStatus.Callback callBack(RaftRpcRequestProto header) {
+        return participant.processes.check(header.getRequestorId().toStringUtf8(), RaftMessages.incarnation(header));
     }
 
     private void require(boolean allowed) throws ServerNotReadyException {
         if (!allowed) {
-            throw new ServerNotReadyException(server.getId() + " has restarted, and cannot trust this leader yet");
+            throw new ServerNotReadyException(server.getId() + " cannot trust this leader yet");
         }
     }
 }

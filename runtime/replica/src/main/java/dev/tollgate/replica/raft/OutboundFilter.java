@@ -3,11 +3,13 @@ package dev.tollgate.replica.raft;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.List;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -16,22 +18,20 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 
-/** Ratis's outgoing calls. A replica that may not stand has its vote requests refused here, before they leave. */
-final class Dialler implements RaftServerRpc {
+/**
+ * Ratis's outgoing calls. Its pre-votes never leave: the {@link ElectionTimer} answers them from its polls. A pre-vote
+ * that Ratis grants would make that follower wait a whole timeout more for its leader.
+ */
+final class OutboundFilter implements RaftServerRpc {
     private final GrpcServicesImpl grpc;
     private final Addresses addresses;
-    private final Candidacy candidacy;
-    private final RestartRule rule;
-    private final PreVoteGuard canvass = new PreVoteGuard(this::callAfresh, System::nanoTime);
+    private final Participant participant;
 
-    Dialler(GrpcServicesImpl grpc, Addresses addresses, RestartRule rule, Candidacy candidacy) {
+    OutboundFilter(GrpcServicesImpl grpc, Addresses addresses, Participant participant) {
         this.grpc = grpc;
         this.addresses = addresses;
-        this.rule = rule;
-        this.candidacy = candidacy;
+        this.participant = participant;
     }
 
     GrpcServicesImpl grpc() {
@@ -40,25 +40,36 @@ final class Dialler implements RaftServerRpc {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        if (!rule.mayStand(Votes.electionTerm(request)) || (request.getPreVote() && !candidacy.stand())) {
-            return Votes.refusal(request, rule.floorTerm());
+        long term = RaftMessages.electionTerm(request);
+        boolean allowed = participant.rule.mayStand(term)
+                && (request.getPreVote()
+                        ? participant.timer.grantsPreVote(term)
+                        : participant.timer.allowsElection(term));
+        if (!allowed) {
+            return RaftMessages.refusal(request, participant.rule.floorTerm());
         }
-        return canvass.ask(request);
+        return request.getPreVote() ? RaftMessages.grant(request) : send(request);
     }
 
-    /** After a failure gRPC refuses calls for up to two minutes, though the peer may be back. So it is dialled anew. */
-    RequestVoteReplyProto callAfresh(RequestVoteRequestProto request) throws IOException {
-        try {
-            return grpc.requestVote(request);
-        } catch (StatusRuntimeException fault) {
-            Status.Code code = fault.getStatus().getCode();
-            if (code != Status.Code.UNAVAILABLE && code != Status.Code.DEADLINE_EXCEEDED) {
-                throw fault;
-            }
-            grpc.getProxies()
-                    .resetProxy(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-            return grpc.requestVote(request);
-        }
+    PeerStatus poll(String name) throws IOException {
+        // A replica that the cell is about to add is not among Ratis's peers yet.
+        addRaftPeers(List.of(Members.peer(name)));
+        return RaftMessages.status(
+                send(RaftMessages.poll(participant.log.division().getMemberId(), name)));
+    }
+
+    void hangUp(String name) {
+        grpc.getProxies().resetProxy(RaftPeerId.valueOf(name));
+    }
+
+    private RequestVoteReplyProto send(RequestVoteRequestProto request) throws IOException {
+        return grpc.requestVote(request.toBuilder()
+                .setServerRequest(signed(request.getServerRequest()))
+                .build());
+    }
+
+    RaftRpcRequestProto signed(RaftRpcRequestProto header) {
+        return RaftMessages.signed(header, participant.incarnation);
     }
 
     @Override
@@ -83,7 +94,9 @@ final class Dialler implements RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return grpc.startLeaderElection(request);
+        return grpc.startLeaderElection(request.toBuilder()
+                .setServerRequest(signed(request.getServerRequest()))
+                .build());
     }
 
     @Override

@@ -1,0 +1,66 @@
+package dev.tollgate.replica.raft;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** When this replica last heard from a leader. Ratis's own figure also counts any pre-vote that it has granted. */
+final class LeaderContact {
+    /**
+     * The last sign of a leader.
+     *
+     * @param leader null if there has been none, or the sign was only a candidate's request for a vote
+     */
+    record Sign(@Nullable String leader, long atNanos) {}
+
+    private volatile Sign last = new Sign(null, System.nanoTime());
+    private volatile @Nullable Sign foundGone = last;
+    private volatile long connectionEndedNanos = last.atNanos;
+    private volatile boolean everLed;
+
+    void heardFrom(String leader) {
+        last = new Sign(leader, System.nanoTime());
+        everLed = true;
+    }
+
+    /** An election is under way, and its winner needs time to be heard. */
+    void awaitElection() {
+        last = new Sign(null, System.nanoTime());
+    }
+
+    /** This process has been held up, so the silence so far may be its own. */
+    void discountSilence() {
+        Sign before = last;
+        if (!before.equals(foundGone)) {
+            last = new Sign(before.leader, System.nanoTime());
+        }
+    }
+
+    /** Any replica's, since gRPC does not say whose. */
+    void connectionEnded() {
+        connectionEndedNanos = System.nanoTime();
+    }
+
+    /** It counts only until the next sign. */
+    void foundGone(Sign sign) {
+        foundGone = sign;
+    }
+
+    Sign last() {
+        return last;
+    }
+
+    /** Whether a connection has ended since the last sign, as the leader's does when its process dies. */
+    boolean interrupted() {
+        return connectionEndedNanos - last.atNanos > 0;
+    }
+
+    boolean hasHadLeader() {
+        return everLed;
+    }
+
+    PeerStatus.Contact now() {
+        Sign sign = last;
+        return new PeerStatus.Contact(
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sign.atNanos), sign.equals(foundGone));
+    }
+}

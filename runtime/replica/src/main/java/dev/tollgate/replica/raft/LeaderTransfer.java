@@ -1,0 +1,64 @@
+package dev.tollgate.replica.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the lead back to the preferred replica, once that has kept up for a while. Ratis's own priorities would hand it
+ * over at once, and would make every election wait for a preferred replica that is dead.
+ */
+final class LeaderTransfer {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTransfer.class);
+    private static final long TIMEOUT_MS = 1500;
+
+    /** A preferred replica whose poll takes longer is not keeping up. */
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Duration probation;
+    private final LocalLog log;
+    private final StatusPoller poller;
+    private long steadySinceNanos = System.nanoTime();
+    private long askedNanos = steadySinceNanos;
+    private long committedWhenAsked;
+    private long incarnation;
+
+    LeaderTransfer(Duration probation, LocalLog log, StatusPoller poller) {
+        this.probation = probation;
+        this.log = log;
+        this.poller = poller;
+    }
+
+    /** In unrest it waits up to as long again, so that clients do not meet two changes of leader at once. */
+    void step(Members members, boolean calm) throws IOException {
+        String preferred = members.preferred();
+        long now = System.nanoTime();
+        if (!log.division().getInfo().isLeaderReady() || members.self().equals(preferred)) {
+            steadySinceNanos = now;
+            return;
+        }
+        PeerStatus status = poller.statusSince(preferred, askedNanos);
+        if (status == null && now - askedNanos < ANSWER_NANOS) {
+            poller.poll(preferred);
+            return;
+        }
+        if (status == null || !keepsUp(status)) {
+            steadySinceNanos = now;
+        } else if (now - steadySinceNanos >= (calm ? 1 : 2) * probation.toNanos()) {
+            steadySinceNanos = now;
+            LOG.info("Handing the lead back to {}.", preferred);
+            log.transferLeadership(preferred, TIMEOUT_MS);
+        }
+        committedWhenAsked = log.division().getRaftLog().getLastCommittedIndex();
+        askedNanos = System.nanoTime();
+        poller.poll(preferred);
+    }
+
+    private boolean keepsUp(PeerStatus status) {
+        boolean sameProcess = status.incarnation() == incarnation;
+        incarnation = status.incarnation();
+        return sameProcess && status.current() && status.last().index() >= committedWhenAsked;
+    }
+}

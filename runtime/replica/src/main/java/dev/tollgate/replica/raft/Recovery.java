@@ -1,0 +1,265 @@
+package dev.tollgate.replica.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.replica.raft.PeerStatus.Details;
+import dev.tollgate.replica.raft.PeerStatus.Reached;
+import dev.tollgate.replica.raft.RestartRule.Floor;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the restart rule's floor after a start, in either of two ways. Both are checked in testing/spin/restart.
+ *
+ * <ul>
+ *   <li>A majority of the cell, without this replica, takes an entry that a leader wrote after this start. No candidate
+ *       that holds a forgotten vote can then win, since its log lacks that entry.
+ *   <li>Every other replica answers twice, from the same process.
+ * </ul>
+ */
+final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final long OVERRIDE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(7);
+    private static final String OVERRIDE = " To go on without them, run: tollgate replica override";
+
+    private final long startedNanos = System.nanoTime();
+    private final LocalLog log;
+    private final RestartRule rule;
+    private final Witnesses witnesses;
+    private final StatusPoller poller;
+    private final DataFolder data;
+    private final BooleanSupplier witnessesHeard;
+    private Map<String, PeerStatus> firstRound = Map.of();
+    private long firstRoundNanos;
+    private @Nullable Position newEntry;
+    private volatile boolean restored;
+    private volatile boolean founder;
+    private volatile long overriddenInTerm = -1;
+    private volatile String obstacle = "it has just started";
+
+    Recovery(
+            LocalLog log,
+            RestartRule rule,
+            Witnesses witnesses,
+            StatusPoller poller,
+            DataFolder data,
+            BooleanSupplier witnessesHeard) {
+        this.log = log;
+        this.rule = rule;
+        this.witnesses = witnesses;
+        this.poller = poller;
+        this.data = data;
+        this.witnessesHeard = witnessesHeard;
+        restored = Files.exists(data.backupMark());
+        founder = Files.exists(data.founderMark());
+    }
+
+    /** Why the replica has not caught up. */
+    String obstacle() {
+        return obstacle;
+    }
+
+    PeerStatus.Readiness readiness() {
+        boolean acceptsLoss = log.last().term() < overriddenInTerm;
+        return new PeerStatus.Readiness(rule.votesFor(), rule.mayStand(log.term() + 1), restored, acceptsLoss);
+    }
+
+    void step(Members members) throws IOException {
+        if (!rule.knowsFloor()) {
+            members.others().forEach(poller::poll);
+            Map<String, PeerStatus> heard = heardSince(members, startedNanos);
+            Floor floor = knowsEveryVoter(members, heard) ? findFloor(members, heard) : null;
+            if (floor != null) {
+                learn(floor);
+            }
+        }
+        if (restored && rule.caughtUp()) {
+            data.remove(data.backupMark());
+            restored = false;
+        }
+        if (founder && !log.last().equals(Position.NONE)) {
+            data.remove(data.founderMark());
+            founder = false;
+        }
+    }
+
+    /** Goes on with whichever others answer. */
+    void override(Members members) throws IOException {
+        long since = System.nanoTime();
+        while (System.nanoTime() - since < OVERRIDE_WAIT_NANOS
+                && members.others().stream()
+                        .map(poller::latest)
+                        .anyMatch(poll -> poll == null || !poll.askedAfter(since))) {
+            members.others().forEach(poller::poll);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+        Map<String, PeerStatus> heard = new HashMap<>();
+        for (String other : members.others()) {
+            PeerStatus status = poller.statusSince(other, since);
+            if (status != null) {
+                heard.put(other, status);
+            }
+        }
+        LOG.warn("On the operator's order, trusting {} alone. Records held only elsewhere are lost.", heard.keySet());
+        Floor floor = highest(heard.values());
+        overriddenInTerm = witnesses.termAfterLoss(floor.term());
+        learn(new Floor(overriddenInTerm, floor.position()));
+    }
+
+    private @Nullable Floor findFloor(Members members, Map<String, PeerStatus> heard) {
+        Floor floor = fromLeader(members, heard.values());
+        return floor != null ? floor : fromEveryone(members, heard);
+    }
+
+    private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
+        for (PeerStatus status : heard) {
+            Details details = status.details();
+            boolean leadsAll = details != null
+                    && details.leads()
+                    && !details.votersAreChanging()
+                    && details.voters().size() == members.size();
+            if (leadsAll
+                    && status.last().term() == status.term()
+                    && (newEntry == null || status.term() > newEntry.term())) {
+                newEntry = new Position(status.term(), status.last().index() + 1);
+            }
+        }
+        Position entry = newEntry;
+        if (entry == null) {
+            return null;
+        }
+        long holders = heard.stream()
+                .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
+                .count();
+        return 2 * holders > members.size() ? new Floor(Math.max(entry.term(), log.term()), entry) : null;
+    }
+
+    /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */
+    private @Nullable Floor fromEveryone(Members members, Map<String, PeerStatus> heard) {
+        if (heard.size() < members.others().size()) {
+            return null;
+        }
+        if (!firstRound.keySet().equals(heard.keySet())
+                || heard.keySet().stream()
+                        .anyMatch(name -> requireNonNull(firstRound.get(name)).incarnation()
+                                != requireNonNull(heard.get(name)).incarnation())) {
+            firstRound = heard;
+            firstRoundNanos = System.nanoTime();
+        }
+        Map<String, PeerStatus> second = heardSince(members, firstRoundNanos);
+        if (!second.equals(heard)) {
+            return null;
+        }
+        String loss = evidentLoss(members, second);
+        if (loss != null) {
+            obstacle = loss;
+            return null;
+        }
+        return witnessesHeard.getAsBoolean() ? highest(second.values()) : null;
+    }
+
+    /** The cases in which most disks are known to have lost their records. */
+    private @Nullable String evidentLoss(Members members, Map<String, PeerStatus> heard) {
+        if (heard.values().stream()
+                .anyMatch(one ->
+                        one.details() != null && one.details().readiness().acceptsLoss())) {
+            return null;
+        }
+        PeerStatus furthest = heard.values().stream()
+                .filter(one -> !log.last().reaches(one.last()))
+                .max(Comparator.comparing(PeerStatus::last))
+                .orElse(null);
+        if (furthest == null && log.last().equals(Position.NONE)) {
+            return founder
+                    ? null
+                    : "every replica of the cell has an empty folder, and this one has no founding ticket. If the cell"
+                            + " has run before, its records are lost." + OVERRIDE;
+        }
+        List<String> voters = furthest == null
+                ? log.voters()
+                : furthest.details() == null
+                        ? members.all()
+                        : furthest.details().voters();
+        // A log needs a leader, and a leader a majority of votes. So if a majority has no term, it has lost its disks.
+        long lost = voters.stream()
+                .map(heard::get)
+                .filter(one -> one == null
+                        ? log.term() == 0 || restored
+                        : one.term() == 0
+                                || (one.details() != null
+                                        && one.details().readiness().restored()))
+                .count();
+        return 2 * lost > voters.size()
+                ? "most replicas of the cell have empty disks or backups, so acknowledged records may be missing."
+                        + OVERRIDE
+                : null;
+    }
+
+    /** A file that lists three of five replicas would let this one miss what the other two hold. */
+    private boolean knowsEveryVoter(Members members, Map<String, PeerStatus> heard) {
+        TreeSet<String> unlisted = new TreeSet<>(log.voters());
+        for (PeerStatus status : heard.values()) {
+            unlisted.addAll(
+                    status.details() == null ? List.of() : status.details().voters());
+        }
+        members.all().forEach(unlisted::remove);
+        if (!unlisted.isEmpty()) {
+            obstacle = "the cell has grown, and 'peers' in this replica's configuration lacks " + unlisted;
+        }
+        return unlisted.isEmpty();
+    }
+
+    /** The answers of those that listen to no other process under this replica's name. */
+    private Map<String, PeerStatus> heardSince(Members members, long nanos) {
+        Map<String, PeerStatus> heard = new HashMap<>();
+        for (String other : members.others()) {
+            StatusPoller.Poll poll = poller.latest(other);
+            if (poll == null || !poll.askedAfter(nanos)) {
+                continue;
+            }
+            PeerStatus status = poll.status();
+            if (status == null) {
+                obstacle = "it must hear from every other replica"
+                        + (members.size() > 3 ? ", or from a leader and two more" : "") + ", and " + other
+                        + " fails with: " + poll.fault();
+            } else if (status.details() == null
+                    || List.of(Reached.THE_ASKER, Reached.NOBODY)
+                            .contains(status.details().callback().reached())) {
+                heard.put(other, status);
+            }
+        }
+        return heard;
+    }
+
+    /** Its own term counts too: it may have voted in it. */
+    private Floor highest(Collection<PeerStatus> heard) {
+        return new Floor(
+                Math.max(
+                        log.term(),
+                        heard.stream().mapToLong(PeerStatus::term).max().orElse(0)),
+                heard.stream()
+                        .map(PeerStatus::last)
+                        .max(Comparator.naturalOrder())
+                        .orElse(Position.NONE));
+    }
+
+    private void learn(Floor floor) throws IOException {
+        log.saveTerm(floor.term());
+        rule.learn(floor);
+        obstacle = "its log has yet to reach " + floor.position();
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.replica.store.Threads;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the other replicas for their status, each on a thread of its own, so that a dead one holds up nothing. */
+final class StatusPoller implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StatusPoller.class);
+    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    /** Each failure costs a new connection. */
+    private static final long PAUSE_AFTER_FAULT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The calls to another replica. Both may block for seconds. */
+    interface Line {
+        PeerStatus ask(String name) throws IOException;
+
+        void hangUp(String name);
+    }
+
+    /**
+     * The outcome of one poll: a status or a fault.
+     *
+     * @param refused the connection was refused or closed, which a process that is only slow never causes
+     */
+    record Poll(
+            long askedNanos,
+            long answeredNanos,
+            @Nullable PeerStatus status,
+            @Nullable String fault,
+            boolean refused) {
+        boolean askedAfter(long nanos) {
+            return askedNanos - nanos > 0;
+        }
+    }
+
+    private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("raft-poll"));
+    private final Set<String> underWay = ConcurrentHashMap.newKeySet();
+    private final Map<String, Poll> latest = new ConcurrentHashMap<>();
+    private final Map<String, Long> reached = new ConcurrentHashMap<>();
+    private final Line line;
+
+    StatusPoller(Line line) {
+        this.line = line;
+    }
+
+    /** Returns at once. It does nothing while that replica is being asked, or has only just been. */
+    void poll(String name) {
+        Poll last = latest.get(name);
+        boolean due = last == null
+                || System.nanoTime() - last.answeredNanos
+                        > (last.status == null ? PAUSE_AFTER_FAULT_NANOS : PAUSE_NANOS);
+        if (due && underWay.add(name)) {
+            inBackground(() -> ask(name));
+        }
+    }
+
+    @Nullable
+    Poll latest(String name) {
+        return latest.get(name);
+    }
+
+    /** The status in the latest poll, if that was asked after the given time and succeeded. */
+    @Nullable
+    PeerStatus statusSince(String name, long nanos) {
+        Poll poll = latest.get(name);
+        return poll != null && poll.askedAfter(nanos) ? poll.status : null;
+    }
+
+    /** Whether that process was the last to answer under the name. */
+    boolean reaches(String name, long incarnation) {
+        Long known = reached.get(name);
+        return known != null && known == incarnation;
+    }
+
+    void forgetProcess(String name) {
+        reached.remove(name);
+    }
+
+    /** After a change of address: the old connection may still lead to the old process. */
+    void redial(String name) {
+        forgetProcess(name);
+        inBackground(() -> line.hangUp(name));
+    }
+
+    private void ask(String name) {
+        long askedNanos = System.nanoTime();
+        try {
+            PeerStatus status = line.ask(name);
+            reached.put(name, status.incarnation());
+            latest.put(name, new Poll(askedNanos, System.nanoTime(), status, null, false));
+        } catch (IOException | RuntimeException fault) {
+            Status.Code code = Status.fromThrowable(fault).getCode();
+            String why = describe(fault);
+            Poll before = latest.put(
+                    name, new Poll(askedNanos, System.nanoTime(), null, why, code == Status.Code.UNAVAILABLE));
+            if (why.contains("certificate") && (before == null || !Objects.equals(before.fault, why))) {
+                LOG.warn("{} cannot be reached: {}", name, why);
+            }
+            // After a failure gRPC refuses calls for up to two minutes, though the peer may be back.
+            if (code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED) {
+                line.hangUp(name);
+            }
+        } finally {
+            underWay.remove(name);
+        }
+    }
+
+    /** gRPC's own message is "io exception", whatever lies beneath. */
+    private static String describe(Throwable fault) {
+        Throwable root = fault;
+        for (Throwable cause = fault; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return "its certificate was refused (" + cause.getMessage() + ")";
+            }
+            root = cause;
+        }
+        return Objects.requireNonNullElse(root.getMessage(), root.toString());
+    }
+
+    private void inBackground(Runnable work) {
+        try {
+            threads.execute(work);
+        } catch (RejectedExecutionException closed) {
+            LOG.trace("The replica has stopped.", closed);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

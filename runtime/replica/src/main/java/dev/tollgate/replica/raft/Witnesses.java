@@ -1,0 +1,106 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.replica.store.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds this replica's log against what other nodes have seen its cell commit. If every replica's disk has gone back in
+ * time, only they can tell. A committed entry is in every later leader's log, so a sound cell is never held up by this.
+ */
+final class Witnesses {
+    /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
+    private static final long TERMS_PER_BLOCK = 100_000;
+
+    private record Sighting(String node, Position position) {}
+
+    private final LocalLog log;
+
+    /** The furthest one that this replica has not applied. */
+    private volatile @Nullable Sighting open;
+
+    private volatile boolean contradicted;
+
+    Witnesses(LocalLog log) {
+        this.log = log;
+    }
+
+    void heard(String node, Position seen) {
+        Position applied = log.applied();
+        if (seen.term() != applied.term() || seen.index() > applied.index()) {
+            consider(new Sighting(node, seen));
+        }
+    }
+
+    private synchronized void consider(Sighting sighting) {
+        review();
+        Sighting before = open;
+        if (contradicted || givenUp(sighting.position)) {
+            return;
+        }
+        if (contradicts(sighting.position)) {
+            open = sighting;
+            contradicted = true;
+        } else if (!log.applied().reaches(sighting.position)
+                && (before == null || sighting.position.reaches(before.position))) {
+            open = sighting;
+        }
+    }
+
+    /** Whether all that the others have seen is applied here, as it always is at a rightful leader. */
+    boolean satisfied() {
+        return open == null || review() == null;
+    }
+
+    /** Whether the cell has committed something else in place of what a node has seen. */
+    boolean contradicted() {
+        return !satisfied() && contradicted;
+    }
+
+    /** What a leader's log must reach. */
+    Position ahead() {
+        Sighting sighting = review();
+        return sighting == null ? Position.NONE : sighting.position;
+    }
+
+    /** Why the log is in doubt, or null. It may merely lag behind a leader's. */
+    @Nullable
+    String objection() {
+        Sighting sighting = review();
+        return sighting == null || (!contradicted && log.last().reaches(sighting.position))
+                ? null
+                : sighting.node + " has seen the cell commit entry " + sighting.position.index() + " of term "
+                        + sighting.position.term() + ", which this log lacks. If no replica has it, the cell has gone"
+                        + " back in time";
+    }
+
+    /** The term in which the cell goes on once the operator has accepted a loss. */
+    long termAfterLoss(long highestTerm) {
+        return (Math.max(highestTerm, ahead().term()) / TERMS_PER_BLOCK + 1) * TERMS_PER_BLOCK;
+    }
+
+    private synchronized @Nullable Sighting review() {
+        Sighting sighting = open;
+        if (sighting != null) {
+            boolean givenUp = givenUp(sighting.position);
+            contradicted = !givenUp && (contradicted || contradicts(sighting.position));
+            if (givenUp || (!contradicted && log.applied().reaches(sighting.position))) {
+                open = null;
+            }
+        }
+        return open;
+    }
+
+    private boolean givenUp(Position seen) {
+        return seen.term() / TERMS_PER_BLOCK < log.term() / TERMS_PER_BLOCK;
+    }
+
+    /** Of an entry that has been purged, nothing can be said. */
+    private boolean contradicts(Position seen) {
+        Position applied = log.applied();
+        if (seen.index() > applied.index()) {
+            return applied.term() > seen.term();
+        }
+        Position logged = log.at(seen.index());
+        return seen.term() > applied.term() || (logged != null && !logged.equals(seen));
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tollgate.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.Decision;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FiveReplicasTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void whileOneIsGoneEachOtherCanLoseItsDiskInTurn() throws IOException {
+        try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).startAll()) {
+            List<Decision> decisions = new ArrayList<>(cell.admit("a", 20));
+            cell.awaitAgreement();
+            cell.stop(4);
+            for (int replica = 0; replica < 4; replica++) {
+                cell.stop(replica);
+                cell.empty(replica);
+                cell.start(replica);
+                decisions.addAll(cell.admit("b" + replica + "-", 10));
+                cell.awaitAgreement();
+            }
+            cell.assertKeeps(decisions);
+        }
+    }
+
+    /** The records are on three. Two of those are gone, the third has forgotten them, and it meets the other two. */
+    @Test
+    void whileTwoAreGoneARestartedOneStaysOut() throws IOException {
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.setCut(3, true);
+            cell.setCut(4, true);
+            List<Decision> acknowledged = cell.admit("q", 20);
+            cell.stop(0, 1, 2);
+            cell.empty(2);
+            cell.start(2);
+            cell.setCut(3, false);
+            cell.setCut(4, false);
+
+            cell.awaitObstacle(2, "must hear from");
+            cell.assertNobodyLeads();
+            cell.start(0, 1);
+            cell.assertKeeps(acknowledged);
+        }
+    }
+
+    @Test
+    void aCellOfThreeGrowsToFiveAndThenOutlivesTwoOfItsFounders() throws IOException {
+        try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            List<Decision> decisions = new ArrayList<>(cell.admit("a", 150));
+            cell.awaitAgreement();
+
+            cell.listAll();
+            cell.get(0).readdress(cell.config(0));
+            cell.get(1).readdress(cell.config(1));
+            cell.start(3, 4);
+            decisions.addAll(cell.admit("b", 20));
+            assertThat(cell.get(3).obstacle())
+                    .as("while a founder lists only three")
+                    .isNotNull();
+            cell.get(2).readdress(cell.config(2));
+            cell.awaitAgreement();
+
+            cell.stop(0, 1);
+            decisions.addAll(cell.admit("c", 20));
+            cell.stop(2, 3, 4);
+            cell.empty(4);
+            cell.startAll().awaitAgreement();
+            cell.assertKeeps(decisions);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.tollgate.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Decision;
+import dev.tollgate.replica.store.Backup;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.OperatorOverride;
+import dev.tollgate.replica.store.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every disk of a cell loses its records at once. The cell stops until the operator accepts the loss. */
+class LostCellTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void emptyFoldersFoundNoCell() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("q", 1);
+            cell.awaitAgreement();
+            cell.stop(0, 1, 2);
+            for (int replica = 0; replica < 3; replica++) {
+                cell.empty(replica);
+            }
+            cell.startAll();
+
+            cell.awaitObstacle(0, "no founding ticket");
+            cell.assertNobodyLeads();
+            acceptLoss(cell, 1);
+            cell.admit("new", 1);
+            cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aCellOfBackupsWaitsForTheOperator() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            List<Decision> saved = goBack(cell, true);
+            cell.startAll();
+
+            cell.awaitObstacle(2, "backups");
+            cell.assertNobodyLeads();
+            acceptLoss(cell, 2);
+            cell.assertKeeps(saved);
+            cell.awaitAgreement();
+
+            // They are backups no longer.
+            cell.stop(0, 1, 2);
+            cell.startAll().awaitAgreement();
+        }
+    }
+
+    @Test
+    void aWitnessStopsACellOnUnmarkedCopies() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            List<Decision> saved = goBack(cell, false);
+            cell.witnessed = furthest;
+            cell.startAll();
+
+            cell.awaitObstacle(0, "agent has seen the cell commit");
+            cell.assertNobodyLeads();
+            acceptLoss(cell, 0);
+            cell.assertKeeps(saved);
+            cell.awaitAgreement();
+
+            // The witness need not forget.
+            cell.stop(0, 1, 2);
+            cell.startAll().awaitAgreement();
+        }
+    }
+
+    @Test
+    void soDoesOneThatIsHeardOnlyAfterTheLogHasGrownAgain() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            goBack(cell, false);
+            cell.startAll().admit("again", 60);
+            int leader = cell.leader();
+            assertThat(cell.get(leader).committed().index()).isGreaterThan(furthest.index());
+
+            cell.get(leader).witnessed("agent", furthest);
+
+            assertThat(cell.ask(leader, new Request.Get("late0"))).isInstanceOf(Answer.Unavailable.class);
+            assertThat(cell.get(leader).obstacle()).contains("gone back in time");
+        }
+    }
+
+    private Position furthest;
+
+    /** Leaves the cell stopped, with every folder as it was before its last decisions. Returns the earlier ones. */
+    private List<Decision> goBack(TestCell cell, boolean marked) throws IOException {
+        List<Decision> saved = cell.admit("early", 3);
+        cell.awaitAgreement();
+        for (int replica = 0; replica < 3; replica++) {
+            Backup.take(DataFolder.existing(cell.folder(replica)), root.resolve("copy" + replica));
+        }
+        cell.admit("late", 5);
+        furthest = cell.get(cell.leader()).committed();
+        cell.stop(0, 1, 2);
+        for (int replica = 0; replica < 3; replica++) {
+            cell.empty(replica);
+            Files.move(root.resolve("copy" + replica), cell.folder(replica));
+            if (!marked) {
+                Files.delete(DataFolder.existing(cell.folder(replica)).backupMark());
+            }
+        }
+        return saved;
+    }
+
+    private static void acceptLoss(TestCell cell, int replica) throws IOException, InterruptedException {
+        OperatorOverride.order(DataFolder.existing(cell.folder(replica)), Duration.ofSeconds(30));
+    }
+}

@@ -1,0 +1,15 @@
+package dev.tollgate.transport;
+
+import java.nio.file.Path;
+
+/**
+ * An empty file beside a replica's configuration, which lets that replica found its cell. The replica deletes it at its
+ * first start. So empty data folders alone never make a new cell, in which every ID could be decided again.
+ */
+public final class FoundingTicket {
+    private FoundingTicket() {}
+
+    public static Path of(Path configFolder, String replica) {
+        return configFolder.resolve(replica + ".found");
+    }
+}
