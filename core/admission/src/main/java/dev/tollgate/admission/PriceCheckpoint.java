@@ -15,7 +15,7 @@ final class PriceCheckpoint {
         this.term = term;
         writtenAt = term.time().now();
         lastSeq = term.stocks().books().lastSeq();
-        term.pricing().recall(inherited.figures(), term.time().nowS() - Math.max(0, inherited.ageMs()) / 1e3);
+        term.pricing().recall(inherited.figures(), Math.max(0, inherited.ageMs()) / 1e3);
     }
 
     /** An idle cell writes nothing. */

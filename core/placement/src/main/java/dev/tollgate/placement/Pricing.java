@@ -18,7 +18,7 @@ public interface Pricing {
     Planner newPlanner();
 
     /** A query has come to this cell. It is told once, before the first plan. */
-    void offered(Query query, double value, double nowS);
+    default void offered(Query query, double value, double nowS) {}
 
     /** A query has had its first plan. It is told once, however often the query is planned again. */
     default void planned(Query query, double value, Verdict verdict, double nowS) {}
@@ -29,6 +29,11 @@ public interface Pricing {
     /** For how long the query is expected to hold its reservation, going by its tenant's earlier queries. */
     default double expectedS(Query query) {
         return query.durationS();
+    }
+
+    /** What admitting a query of value 1 is worth in dollars. */
+    default double usdPerValue() {
+        return 1;
     }
 
     /** An admission is durable. */
@@ -70,7 +75,7 @@ public interface Pricing {
     }
 
     /** Takes up an earlier leader's notes, before anything else is called. They may be empty. */
-    default void recall(double[] notes, double writtenAtS) {}
+    default void recall(double[] notes, double ageS) {}
 
     /** Carries what was learned over to a later version of the estate. Earlier planners are no longer used. */
     void amend(Estate estate);

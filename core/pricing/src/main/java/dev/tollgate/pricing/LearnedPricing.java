@@ -1,208 +1,189 @@
 package dev.tollgate.pricing;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
 import dev.tollgate.placement.AvailableCapacity;
+import dev.tollgate.placement.Costs;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.placement.Pricing;
+import dev.tollgate.placement.Tariff;
+import dev.tollgate.placement.Verdict;
+import dev.tollgate.placement.flow.Bill;
 import dev.tollgate.placement.flow.FlowPlanner;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 
-/** One cell's share of the default prices. See docs/prices.md. */
-public final class LearnedPricing implements Pricing {
-    /** A cell's means count for half once it has seen this many queries. */
-    private static final double TRUSTED_QUERIES = 200;
-    /** A longer gap between two calls is a pause of the process, about which the fills say nothing. */
-    private static final double LONGEST_STEP_S = 1;
+/** One cell's share of the default prices, which docs/prices.md describes. */
+public final class LearnedPricing implements Pricing, Tariff {
+    /** How often the levels move, and the other cells are told. */
+    private static final double STEP_S = 0.5;
 
-    private static final double RECOUNTS_A_MEMORY = 100;
+    private static final double[] NO_NEWS = {};
 
-    private final Set<Skill> skills;
-    private final Census census = new Census();
-    private final Slump slump = new Slump();
-    private final PatientShare patient = new PatientShare();
-    private final Overruns overruns = new Overruns();
-    private final Endings endings = new Endings();
-    private final Curves curves;
+    private final Tuning tuning;
+    private final Levels levels;
+    private final UsualValue usualValue;
+    private final RunTimes runTimes;
     private final Peers peers;
-    private final Bursts bursts;
     private Estate estate;
-    private @Nullable AvailableCapacity lastRoom;
-    private double nowS;
-    private double advancedAtS = Double.POSITIVE_INFINITY;
-    private double recountedAtS = Double.NEGATIVE_INFINITY;
+    private double steppedAtS = Double.NEGATIVE_INFINITY;
 
-    private LearnedPricing(Estate estate, int cell, Set<Skill> skills) {
+    private LearnedPricing(Estate estate, Tuning tuning) {
         this.estate = estate;
-        this.skills = skills;
-        curves = new Curves(estate);
-        peers = new Peers(estate, cell, curves);
-        bursts = new Bursts(estate, curves, peers, skills);
+        this.tuning = tuning;
+        levels = new Levels(tuning);
+        levels.amend(estate);
+        usualValue = new UsualValue(tuning);
+        runTimes = new RunTimes(tuning);
+        peers = new Peers();
     }
 
     public static Policy policy() {
-        return without();
+        return policy(Tuning.DEFAULT);
     }
 
-    public static Policy without(Skill... lacking) {
-        Set<Skill> skills = EnumSet.allOf(Skill.class);
-        List.of(lacking).forEach(skills::remove);
-        return (estate, cell) -> new LearnedPricing(estate, cell, skills);
+    static Policy policy(Tuning tuning) {
+        return (estate, cell) -> new LearnedPricing(estate, tuning);
     }
 
     @Override
     public Planner newPlanner() {
-        return new FlowPlanner(estate, new LearnedTariff(curves, overruns, bursts));
+        return new FlowPlanner(estate, this);
     }
 
     @Override
-    public void offered(Query query, double value, double atS) {
-        nowS = atS;
-        double durationS = overruns.expectedS(query);
-        census.offered(query, value, durationS);
-        patient.offered(query, curves.scale());
-        bursts.offered(query, value, durationS, atS);
-        if (value > 0
-                && slump.offered(
-                        value,
-                        census.usualValue(),
-                        bursts.usualPerS(),
-                        curves.scale().memoryS(),
-                        atS)) {
-            census.restartValues(slump.takeRun());
-            peers.doubtValues(report(), atS);
-            if (lastRoom != null) {
-                reshape(lastRoom);
-            }
+    public Costs present(Query query, AvailableCapacity room) {
+        if (isIdle(room)) {
+            return idle(query, room);
         }
+        double runsS = expectedS(query);
+        return charge(room, runsS, runsS / (1 + runsS / tuning.wallHorizonS()));
+    }
+
+    @Override
+    public Costs idle(Query query, AvailableCapacity room) {
+        return new Bill(1 / usdPerValue());
+    }
+
+    @Override
+    public double price(int resource, AvailableCapacity room) {
+        return charge(room, 1, 1).marginalCost(resource);
+    }
+
+    @Override
+    public double usdPerValue() {
+        return requireNonNullElse(estate.topology().admissionUsd(), tuning.admissionUsd());
     }
 
     @Override
     public double expectedS(Query query) {
-        return overruns.expectedS(query);
+        return runTimes.expectedS(query);
     }
 
     @Override
-    public void admitted(Query query, Placement placement, double atS) {
-        double durationS = overruns.expectedS(query);
-        census.admitted(placement, durationS);
-        if (skills.contains(Skill.ENDINGS)) {
-            endings.started(query.id(), placement, estate, durationS, atS);
-        }
-        if (skills.contains(Skill.OVERRUNS)) {
-            overruns.started(query, atS);
-        }
-    }
-
-    @Override
-    public void released(Query query, Placement placement, double atS) {
-        overruns.ended(query, atS);
-        endings.ended(query.id());
-    }
-
-    @Override
-    public void advance(AvailableCapacity room, double atS) {
-        nowS = atS;
-        peers.forgetSilent(atS);
-        lastRoom = room;
-        reshape(room);
-        if (IntStream.range(0, estate.resourceCount()).allMatch(resource -> room.used(resource) == 0)) {
-            slump.estateIsEmpty();
-        }
-        bursts.advance(room, atS);
-        curves.learn(room, Math.max(0, Math.min(LONGEST_STEP_S, atS - advancedAtS)));
-        advancedAtS = atS;
-        if (atS - recountedAtS >= curves.scale().memoryS() / RECOUNTS_A_MEMORY) {
-            recountEndings(room);
+    public void planned(Query query, double value, Verdict verdict, double nowS) {
+        if (verdict instanceof Verdict.Place place) {
+            usualValue.add(value);
+            // A query that only just paid its way would be no loss, so it is not worth keeping room for.
+            double surplus = usualValue.multiple(
+                    Math.max(0, value - 2 * place.admission().cost()));
+            BiConsumer<String, Long> note = (name, amount) -> levels.admitted(estate.resourceIndex(name), surplus);
+            place.admission().placement().reserved().millicores().forEach(note);
+            place.admission().placement().reserved().kbps().forEach(note);
         }
     }
 
     @Override
-    public boolean isCrowded() {
-        return bursts.isCrowded();
+    public void refused(Query query, double value, Decision.Rejection rejection, double nowS) {
+        if (!rejection.reason().equals(Reasons.CONGESTED) && !rejection.reason().equals(Reasons.NO_CAPACITY)) {
+            return;
+        }
+        double multiple = usualValue.multiple(value);
+        double perS = multiple / expectedS(query);
+        List<Decision.Blocker> blockers = rejection.blockedBy();
+        double next = tuning.nextBlockerShare();
+        double blame = multiple * (1 - next) / (1 - Math.pow(next, blockers.size()));
+        for (Decision.Blocker blocker : blockers) {
+            int resource = estate.resourceIndex(blocker.resource());
+            double capacity = (double) estate.resource(resource).capacity();
+            levels.refused(resource, blame, perS * capacity / (double) Math.max(1, blocker.needed()));
+            blame *= next;
+        }
     }
 
     @Override
-    public void gathered(List<Offer> offers, AvailableCapacity room, double atS) {
-        bursts.gathered(offers.stream().map(this::ask).toList(), room, peers.stalenessS(report()), atS);
+    public void admitted(Query query, Placement placement, double nowS) {
+        runTimes.started(query, nowS);
     }
 
     @Override
-    public boolean isMarginal(Offer offer) {
-        return bursts.isMarginal(ask(offer));
+    public void released(Query query, Placement placement, double nowS) {
+        runTimes.ended(query, nowS);
     }
 
     @Override
-    public double bulk(Offer offer) {
-        return bursts.bulk(ask(offer));
+    public void advance(AvailableCapacity room, double nowS) {
+        if (nowS - steppedAtS >= STEP_S) {
+            peers.sum(levels.remote, usualValue, nowS);
+            double elapsedS = Double.isInfinite(steppedAtS) ? 0 : nowS - steppedAtS;
+            levels.advance(room, elapsedS, Math.min(elapsedS, 2 * STEP_S));
+            runTimes.learnFromOverdue(nowS);
+            steppedAtS = nowS;
+            peers.haveNews();
+        }
     }
 
+    /** The first release cannot read these figures, so during an upgrade each cell goes by its own queries. */
     @Override
     public double[] newsFor(int cell) {
-        return peers.newsFor(cell, report(), endings.unusual(), nowS);
+        return estate.hasLevel(FeatureLevel.ONE) ? peers.newsFor(cell, this::notes) : NO_NEWS;
     }
 
     @Override
-    public void hear(int cell, double[] news, double atS) {
-        nowS = atS;
-        Bulletin bulletin = Bulletin.read(news);
-        if (bulletin != null) {
-            peers.hear(cell, bulletin, report(), atS);
+    public void hear(int cell, double[] news, double nowS) {
+        PressureReport report = PressureReport.read(news, levels.count());
+        if (report != null) {
+            peers.hear(cell, report, nowS);
         }
     }
 
     @Override
     public double[] notes() {
-        return Notes.write(census, curves, bursts, nowS);
+        return levels.own.report(usualValue.get()).write();
     }
 
     @Override
-    public void recall(double[] notes, double writtenAtS) {
-        Notes.read(notes, census, curves, bursts, writtenAtS);
+    public void recall(double[] notes, double ageS) {
+        PressureReport report = PressureReport.read(notes, levels.count());
+        if (report != null) {
+            usualValue.inherit(report.usualValue());
+            levels.own.add(report, 1, ageS);
+        }
     }
 
     @Override
     public void amend(Estate later) {
         estate = later;
-        curves.amend(later);
-        peers.amend(later);
-        bursts.amend(later);
+        levels.amend(later);
     }
 
-    @Override
-    public double price(int resource, AvailableCapacity room) {
-        return curves.price(resource, room);
+    private Charge charge(AvailableCapacity room, double rentS, double wallS) {
+        return new Charge(levels, room, rentS * usualValue.get(), wallS * usualValue.get(), 1 / usdPerValue());
     }
 
-    private void reshape(AvailableCapacity room) {
-        Bulletin.Report own = report();
-        curves.reshape(
-                room,
-                peers.scale(own, nowS),
-                skills.contains(Skill.DAMPING) ? peers.stalenessS(own) : 0,
-                patient.headroom());
-    }
-
-    private Ask ask(Offer offer) {
-        return new Ask(offer.query().cores(), overruns.expectedS(offer.query()), offer.value());
-    }
-
-    private void recountEndings(AvailableCapacity room) {
-        double step = curves.habitStep(nowS - recountedAtS);
-        endings.recount(estate.resourceCount(), curves.scale().memoryS(), step, nowS);
-        curves.lookAhead(room, peers.endings(endings.unusual()), step);
-        recountedAtS = nowS;
-    }
-
-    private Bulletin.Report report() {
-        double trust = census.queries() / (census.queries() + TRUSTED_QUERIES);
-        double usualPerS = bursts.usualPerS();
-        return new Bulletin.Report(curves.experienceS(), trust * usualPerS, usualPerS, bursts.perS(), census.means());
+    private boolean isIdle(AvailableCapacity room) {
+        for (int resource = 0; resource < levels.count(); resource++) {
+            if (room.used(resource) > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 }

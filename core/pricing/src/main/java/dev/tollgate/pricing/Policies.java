@@ -6,7 +6,6 @@ import dev.tollgate.placement.Policy;
 import dev.tollgate.pricing.baselines.FixedPricing;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /** The policies that a user can name. */
@@ -21,9 +20,6 @@ public final class Policies {
         BY_NAME.put("cheapest", FixedPricing.cheapest());
         BY_NAME.put("balance", FixedPricing.following(new FixedCurve(0.2, 1, false)));
         BY_NAME.put("fixed", FixedPricing.following(new FixedCurve(0.2, 1, true)));
-        for (Skill skill : Skill.values()) {
-            BY_NAME.put("no-" + skill.name().toLowerCase(Locale.ROOT), LearnedPricing.without(skill));
-        }
     }
 
     private Policies() {}

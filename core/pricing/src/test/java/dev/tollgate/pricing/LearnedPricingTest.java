@@ -3,101 +3,201 @@ package dev.tollgate.pricing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.placement.Pricing;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Verdict;
+import java.util.List;
 import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import net.jqwik.api.constraints.IntRange;
+import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Sites a and b have 1,000 cores each. Unless a test says otherwise, all work must run at a. */
 class LearnedPricingTest {
-    private static final double USD_PER_GB = 0.02;
+    private static final String ADMITTED = "admitted";
+    private static final Topology TWO_SITES = new Topology(
+            List.of(new Site("a", "eu", 10, 100), new Site("b", "us", 10, 100)),
+            List.of(new Link("a", "b", 100, 0.1, 10)));
+
+    private int queries;
 
     @Test
     void underLoadALongQueryIsPricedOutUnlessItIsWorthMore() {
-        Market market = new Market(USD_PER_GB);
-        market.overload(200, 1);
-        Query large = market.query(20, 3000);
-        assertThat(market.plan(market.query(2, 5))).isInstanceOf(Verdict.Place.class);
-        assertThat(market.plan(large))
-                .isInstanceOfSatisfying(
-                        Verdict.Refuse.class,
-                        refuse -> assertThat(refuse.rejection().reason()).isEqualTo(Reasons.CONGESTED));
-        assertThat(market.plan(large.withValue(1000))).isInstanceOf(Verdict.Place.class);
+        TestCell cell = loaded(1.3, 1, any -> {});
+        assertThat(outcome(cell.quote(pinned(1, 10)))).isEqualTo(ADMITTED);
+        assertThat(outcome(cell.quote(pinned(10, 10_000)))).isEqualTo(Reasons.CONGESTED);
+        assertThat(outcome(cell.quote(pinned(10, 10_000).withValue(10_000)))).isEqualTo(ADMITTED);
     }
 
-    @Test
-    void anEstateThatHasJustFallenIdleRefusesNothing() {
-        Market market = new Market(USD_PER_GB);
-        market.overload(200, 1e9);
-        market.pass(1000);
-        assertThat(market.plan(market.query(1000, 86_400).withValue(1e-3))).isInstanceOf(Verdict.Place.class);
-    }
-
-    @Test
-    void aLargeQueryAmongTinyOnesCanMoveToAnIdleSite() {
-        Market market = new Market(USD_PER_GB);
-        for (int i = 0; i < 500; i++) {
-            market.pass(1);
-            market.offer(market.query(0.1, 1));
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 60, 3600})
+    void aSiteThatWasFullOnceAndTurnedNobodyAwayIsNotCongested(double runsS) {
+        TestCell cell = cell(TWO_SITES);
+        cell.submit(pinned(1000, runsS), runsS);
+        for (int second = 0; second <= runsS; second++) {
+            cell.pass(1);
         }
-        assertThat(market.offer(market.query(700, 600))).isTrue();
-        assertThat(market.offer(market.query(500, 600))).isTrue();
+        assertThat(outcome(cell.submit(pinned(100, runsS), runsS))).isEqualTo(ADMITTED);
+        cell.pass(0.5);
+        assertThat(outcome(cell.submit(pinned(300, runsS), runsS))).isEqualTo(ADMITTED);
     }
 
     @Test
-    void theUnitsOfValueAndMoneyDoNotMatter() {
-        int usual = new Market(USD_PER_GB).overload(300, 1);
-        assertThat(usual).isBetween(2000, 2900);
-        assertThat(new Market(USD_PER_GB * 1000).overload(300, 1e-3)).isCloseTo(usual, withinPercentage(1));
-        assertThat(new Market(USD_PER_GB / 1000).overload(300, 1e6)).isCloseTo(usual, withinPercentage(1));
+    void noDollarIsSpentWhereThereIsRoomToSpare() {
+        Query large = Query.of("large", 600, List.of(Input.of(List.of("a"), 100, 300)));
+        assertThat(usd(loaded(0.2, 1, any -> {}).quote(large))).isZero();
     }
 
     @Test
-    void oneAbsurdQueryDoesNotPriceOutTheRest() {
-        Market usual = new Market(USD_PER_GB);
-        Market disturbed = new Market(USD_PER_GB);
-        usual.overload(100, 1);
-        disturbed.overload(100, 1);
-        assertThat(disturbed.offer(disturbed.query(1e5, 30_000).withValue(Query.MAX_VALUE)))
-                .isFalse();
-        assertThat(disturbed.overload(200, 1)).isCloseTo(usual.overload(200, 1), withinPercentage(1));
+    void aBillAboveWhatTheAdmissionIsWorthIsRefused() {
+        Query costs50 = Query.of("moves", 600, List.of(Input.of(List.of("a"), 500, 100)));
+        TestCell thrifty = cell(TWO_SITES.withAdmissionUsd(40.0));
+        TestCell generous = cell(TWO_SITES.withAdmissionUsd(60.0));
+        thrifty.submit(pinned(1000, 10), 10);
+        generous.submit(pinned(1000, 10), 10);
+        assertThat(outcome(thrifty.quote(costs50))).isEqualTo(Reasons.CONGESTED);
+        assertThat(usd(thrifty.quote(costs50.withValue(2)))).isCloseTo(50, withinPercentage(1));
+        assertThat(usd(generous.quote(costs50))).isCloseTo(50, withinPercentage(1));
     }
 
     @Test
-    void aNewLeaderTakesItsLevelsFromAnotherCellAndDoesNotSpoilThem() {
-        Market market = new Market(USD_PER_GB);
-        market.overload(200, 1);
-        int itsSite = market.estate.compute(1);
-        double price = market.pricing.price(itsSite, market);
-        Pricing novice = LearnedPricing.policy().start(market.estate, 1);
-        novice.advance(market, 0);
-        assertThat(novice.price(itsSite, market)).isZero();
-
-        market.pricing.hear(1, novice.newsFor(0), market.nowS);
-        novice.hear(0, market.pricing.newsFor(1), 0.1);
-        novice.advance(market, 0.1);
-
-        assertThat(market.pricing.price(itsSite, market)).isPositive().isEqualTo(price);
-        assertThat(novice.price(itsSite, market)).isCloseTo(price, withinPercentage(5));
+    void queriesThatCanNeverFitMoveNoPrice() {
+        assertThat(priceWith(cell -> cell.submit(pinned(2000, 60).withValue(1000), 60)))
+                .isEqualTo(priceWith(cell -> {}));
     }
 
-    @Property(tries = 60, seed = "1")
-    void pricesStayNumbersUnderAnyTraffic(@ForAll @IntRange(max = 99_999) int seed) {
-        Random random = new Random(seed);
-        Market market = new Market(random.nextBoolean() ? 0 : USD_PER_GB);
-        for (int i = 0; i < 300; i++) {
-            double cores = random.nextInt(10) == 0 ? 0 : Math.pow(10, random.nextInt(7) - 3);
-            double value = random.nextInt(10) == 0 ? 0 : Math.pow(10, random.nextInt(25) - 12);
-            market.offer(
-                    market.query(cores, Math.pow(10, random.nextInt(9) - 3)).withValue(value));
-            market.pass(random.nextBoolean() ? 0 : Math.pow(10, random.nextInt(i < 100 ? 9 : 3) - 4));
-            for (int resource = 0; resource < market.estate.resourceCount(); resource++) {
-                assertThat(market.pricing.price(resource, market)).isFinite().isNotNegative();
+    @Test
+    void retriesOfAQueryThatNeedsTheWholeSiteHardlyMoveIt() {
+        assertThat(priceWith(cell -> cell.submit(pinned(999, 600), 600)))
+                .isCloseTo(priceWith(cell -> {}), withinPercentage(10));
+    }
+
+    @Test
+    void oneAbsurdValueHardlyMovesIt() {
+        Consumer<TestCell> once = cell -> {
+            if (Math.abs(cell.nowS - 250) < 0.05) {
+                cell.submit(pinned(0.001, 1).withValue(Query.MAX_VALUE), 1);
             }
+        };
+        assertThat(priceWith(once)).isCloseTo(priceWith(cell -> {}), withinPercentage(15));
+    }
+
+    @Test
+    void pricesAreInTheUnitOfValue() {
+        assertThat(meanPrice(loaded(1.3, 1e6, any -> {}), 1.3, 1e6))
+                .isCloseTo(1e6 * meanPrice(loaded(1.3, 1, any -> {}), 1.3, 1), withinPercentage(25));
+    }
+
+    @Test
+    void pricesFallAfterASpellOfHighValues() {
+        TestCell cell = loaded(1.3, 1e6, any -> {});
+        offer(cell, 0.5, 1, 300, any -> {});
+        assertThat(outcome(cell.quote(pinned(20, 20)))).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void realTimesAreLearnedForEachTenantAndPlannedTime() {
+        TestCell cell = cell(TWO_SITES);
+        for (int round = 0; round < 60; round++) {
+            cell.submit(pinned(1, 0.01), 10);
+            cell.submit(pinned(1, 1000), 5);
+            cell.pass(11);
         }
+        assertThat(cell.pricing.expectedS(pinned(1, 0.01))).isCloseTo(10, withinPercentage(25));
+        assertThat(cell.pricing.expectedS(pinned(1, 1000))).isLessThan(200);
+        assertThat(cell.pricing.expectedS(pinned(1, 1000).withTenant("other"))).isEqualTo(1000);
+    }
+
+    @Test
+    void queriesThatNeverEndAreLearnedFromToo() {
+        TestCell cell = cell(TWO_SITES);
+        for (int second = 0; second < 200; second++) {
+            cell.submit(pinned(1, 0.01), 1e6);
+            cell.pass(1);
+        }
+        assertThat(cell.pricing.expectedS(pinned(1, 0.01))).isGreaterThan(10);
+    }
+
+    @Test
+    void anotherCellAndASuccessorTakeUpThePressure() {
+        TestCell busy = loaded(1.3, 1, any -> {});
+        TestCell other = cell(TWO_SITES);
+        other.pricing.hear(0, busy.pricing.newsFor(1), 0);
+        TestCell successor = cell(TWO_SITES);
+        successor.pricing.recall(busy.pricing.notes(), 2);
+        for (TestCell told : List.of(other, successor)) {
+            told.pass(1);
+            assertThat(told.pricing.price(0, busy)).isBetween(0.5 * busy.price("a"), 1.1 * busy.price("a"));
+        }
+    }
+
+    @Test
+    void theFirstReleaseIsToldNothingAndItsFiguresAreIgnored() {
+        Estate upgrading = new Estate(ClusterConfig.found(TWO_SITES).foundedAt(0));
+        TestCell cell = new TestCell(upgrading, LearnedPricing.policy(), 0);
+        cell.submit(pinned(900, 60), 60);
+        cell.pass(1);
+        assertThat(cell.pricing.newsFor(1)).isEmpty();
+        double before = cell.price("a");
+        for (int length = 19; length < 30; length++) {
+            double[] figures = DoubleStream.generate(() -> 3).limit(length).toArray();
+            cell.pricing.hear(1, figures, cell.nowS);
+            cell.pricing.recall(figures, 0);
+        }
+        cell.pass(1);
+        assertThat(cell.price("a")).isCloseTo(before, withinPercentage(5));
+    }
+
+    /** The mean price under a steady overload, with something more done ten times a second. */
+    private double priceWith(Consumer<TestCell> more) {
+        return meanPrice(loaded(1.3, 1, more), 1.3, 1);
+    }
+
+    private double meanPrice(TestCell cell, double load, double value) {
+        double[] sum = {0};
+        offer(cell, load, value, 100, any -> sum[0] += cell.price("a") / 1000);
+        return sum[0];
+    }
+
+    private TestCell loaded(double load, double value, Consumer<TestCell> more) {
+        TestCell cell = cell(TWO_SITES);
+        offer(cell, load, value, 300, more);
+        return cell;
+    }
+
+    /** Ten queries a second, of widely different sizes. */
+    private void offer(TestCell cell, double load, double value, int seconds, Consumer<TestCell> more) {
+        Random random = new Random(1);
+        for (int tick = 0; tick < 10 * seconds; tick++) {
+            double size = Math.exp(Math.min(2.5, random.nextGaussian()));
+            cell.submit(pinned(2.0 * load * size, 10 * size).withValue(value), 10 * size);
+            more.accept(cell);
+            cell.pass(0.1);
+        }
+    }
+
+    private Query pinned(double cores, double durationS) {
+        Input input = new Input("", List.of("a"), 0, cores, 0, false, null, List.of("a"));
+        return Query.of("q" + queries++, durationS, List.of(input));
+    }
+
+    private static TestCell cell(Topology topology) {
+        return new TestCell(Estate.of(topology), LearnedPricing.policy(), 0);
+    }
+
+    private static String outcome(Verdict verdict) {
+        return verdict instanceof Verdict.Refuse refuse ? refuse.rejection().reason() : ADMITTED;
+    }
+
+    private static double usd(Verdict verdict) {
+        return ((Verdict.Place) verdict).admission().placement().usd();
     }
 }

@@ -69,8 +69,8 @@ public final class FlowPlanner implements Planner {
     private Verdict weigh(Demand demand, Flow best, AvailableCapacity room, Costs present, Costs idle, double value) {
         double cost = tally.of(best.parts()).cost(present);
         double idleCost = tally.cost(idle);
-        if (cost <= value && staysWithItsData(demand, best)) {
-            // No idle cost could change the verdict, and this one is close: a second search would double the time.
+        if (cost <= value) {
+            // No idle cost could change the verdict, and a second search would double the time.
             return place(demand, best, room, present, Math.max(0, cost - idleCost), value);
         }
         Flow ideal = solver.solve(demand, Rooms.idle(room), idle).fitting();
@@ -96,24 +96,6 @@ public final class FlowPlanner implements Planner {
                 needed.doubleValue(),
                 dear,
                 messages.congested(dear, needed)));
-    }
-
-    /** Whether each task runs whole at a copy of one of its inputs. */
-    private static boolean staysWithItsData(Demand demand, Flow flow) {
-        boolean[] stays = new boolean[demand.commodities.length];
-        for (Flow.Part part : flow.parts()) {
-            stays[part.column().input] = part.column().routeLinks == 0;
-        }
-        int staying = 0;
-        for (Task task : demand.tasks) {
-            for (Commodity member : task.members()) {
-                if (stays[member.input()]) {
-                    staying++;
-                    break;
-                }
-            }
-        }
-        return staying == demand.tasks.length && flow.parts().size() == stays.length;
     }
 
     private Verdict place(

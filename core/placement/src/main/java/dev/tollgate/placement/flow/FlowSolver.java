@@ -35,12 +35,14 @@ final class FlowSolver {
 
     /** Places the tasks one by one, and then improves the flow. Null if some task has no site that it can get to. */
     @Nullable
-    Flow first() {
+    Flow first(int @Nullable [] preferred) {
         Column[] start = new Column[demand.commodities.length];
         int[] sites = new int[demand.wholeTasks];
         for (int index = 0; index < demand.tasks.length; index++) {
             Task task = demand.tasks[index];
-            int site = router.cheapestSite(task, true, POSITIVE_INFINITY);
+            int site = preferred != null && router.canRunAt(task, preferred[index])
+                    ? preferred[index]
+                    : router.cheapestSite(task, true, POSITIVE_INFINITY);
             if (site == Router.NOWHERE) {
                 return null;
             }

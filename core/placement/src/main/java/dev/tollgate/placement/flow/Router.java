@@ -44,7 +44,8 @@ final class Router {
     }
 
     /**
-     * The site at which the task is cheapest, if it is under the bound there. *
+     * The site at which the task is cheapest, if it is under the bound there.
+     *
      * @param favorRoom for a first guess: count what the whole task would pay at a site, and what it would overflow
      */
     int cheapestSite(Task task, boolean favorRoom, double bound) {
@@ -67,6 +68,12 @@ final class Router {
             }
         }
         return best;
+    }
+
+    /** Whether the task's inputs can get to the site, and its outputs away. If so, their routes are known. */
+    boolean canRunAt(Task task, int site) {
+        refreshTrees(task, true);
+        return site != NOWHERE && priceAt(task, site, 0, POSITIVE_INFINITY) < POSITIVE_INFINITY;
     }
 
     /** For each site, a lower bound on the price of a whole task there. It is exact where it is under the bound. */

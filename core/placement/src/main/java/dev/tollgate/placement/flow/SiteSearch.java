@@ -38,8 +38,9 @@ final class SiteSearch {
         cuts = new Cuts(demand.wholeTasks, effort);
     }
 
-    Outcome run() {
-        Flow best = solver.first();
+    /** @param firstSites by task, where to start from, or null to let the prices say */
+    Outcome run(int @Nullable [] firstSites) {
+        Flow best = solver.first(firstSites);
         if (best == null) {
             return new Outcome(null, true);
         }

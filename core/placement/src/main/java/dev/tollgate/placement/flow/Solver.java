@@ -2,6 +2,7 @@ package dev.tollgate.placement.flow;
 
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the cheapest flow of a query in a room. It keeps its working memory from one search to the next. */
 final class Solver {
@@ -26,18 +27,29 @@ final class Solver {
     Outcome solve(Demand demand, AvailableCapacity room, Costs costs) {
         double gb = demand.totalKbps * demand.gbPerKbps;
         double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
-        Outcome outcome = search(demand, room, costs, expected);
+        Outcome outcome = search(demand, room, costs, expected, null);
         if (outcome.fitting() == null && market.dearestCost() > 10 * expected) {
             // Prices were so high that an overflow may have looked like a bargain.
-            return search(demand, room, costs, market.dearestCost());
+            return search(demand, room, costs, market.dearestCost(), null);
+        }
+        Flow nearest = outcome.nearest();
+        if (costs instanceof Bill && !outcome.impossible() && nearest != null && HomePacking.mayBeat(demand, nearest)) {
+            int[] homes = HomePacking.find(network, demand, room);
+            Flow atHome = homes == null
+                    ? null
+                    : search(demand, room, costs, expected, homes).fitting();
+            if (atHome != null && (!nearest.fits() || atHome.cost() < nearest.cost())) {
+                return new Outcome(atHome, false);
+            }
         }
         return outcome;
     }
 
-    private Outcome search(Demand demand, AvailableCapacity room, Costs costs, double expectedCost) {
+    private Outcome search(
+            Demand demand, AvailableCapacity room, Costs costs, double expectedCost, int @Nullable [] firstSites) {
         effort.allow(STEPS);
         market.open(demand, room, costs, PENALTY_FACTOR * expectedCost);
         router.open(demand);
-        return new SiteSearch(demand, market, router, basis, effort).run();
+        return new SiteSearch(demand, market, router, basis, effort).run(firstSites);
     }
 }

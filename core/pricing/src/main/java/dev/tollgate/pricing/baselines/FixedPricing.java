@@ -50,9 +50,6 @@ public final class FixedPricing implements Pricing {
     }
 
     @Override
-    public void offered(Query query, double value, double nowS) {}
-
-    @Override
     public void admitted(Query query, Placement placement, double nowS) {}
 
     @Override

@@ -57,7 +57,6 @@ final class Submissions {
             first.repeats.add(attempt);
         } else if (cache.get(query.id()) == null) {
             undecided.put(query.id(), attempt);
-            pricing.offered(query, query.value(), clock.lastS());
             attempt.plan();
         } else {
             writer.add(attempt::repeat);
@@ -81,10 +80,15 @@ final class Submissions {
         void plan() {
             plans++;
             Verdict verdict = planner.plan(query, query.value(), usage);
+            if (plans == 1) {
+                pricing.planned(query, query.value(), verdict, clock.lastS());
+            }
             if (verdict instanceof Verdict.Place place) {
                 book(place.admission());
             } else {
-                reject(((Verdict.Refuse) verdict).rejection());
+                Decision.Rejection rejection = ((Verdict.Refuse) verdict).rejection();
+                pricing.refused(query, query.value(), rejection, clock.lastS());
+                reject(rejection);
             }
         }
 
