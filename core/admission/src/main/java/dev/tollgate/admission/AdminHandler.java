@@ -2,6 +2,8 @@ package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -43,7 +45,7 @@ final class AdminHandler {
         ClusterConfig charter = stocks.estate().charter();
         ClusterConfig next;
         try {
-            next = charter.amend(topology);
+            next = amendment().edit(topology);
         } catch (InvalidInputException fault) {
             reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
             return;
@@ -56,12 +58,46 @@ final class AdminHandler {
         term.proposals().add(entry, reply, outcome -> amended(next.topology(), baseVersion));
     }
 
+    /** A repeat finds nothing to change, and a late one undoes no later change. */
+    void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
+        if (!mayAmend()) {
+            reply.accept(NOT_THE_AMENDER);
+            return;
+        }
+        ClusterConfig next;
+        try {
+            next = amendment().assign(cell, assignment);
+        } catch (InvalidInputException fault) {
+            reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
+            return;
+        }
+        ClusterConfig config = stocks.estate().charter();
+        if (next.equals(config)) {
+            sync(reply);
+        } else {
+            Entry entry = baseVersion == config.version() ? new Entry.Amend(next) : new Entry.Barrier();
+            term.proposals()
+                    .add(
+                            entry,
+                            reply,
+                            outcome -> stocks.estate().charter().equals(next) ? synced() : stale(baseVersion));
+        }
+    }
+
+    private Amendment amendment() {
+        return new Amendment(stocks.estate().charter(), fencedCells());
+    }
+
+    private List<String> fencedCells() {
+        return exchange.fencedCells().stream().map(this::cellName).toList();
+    }
+
     void raiseFeatureLevel(int level, Consumer<Answer> reply) {
         ClusterConfig config = stocks.estate().charter();
         if (config.featureLevel() >= level) {
             sync(reply);
         } else if (mayAmend()) {
-            term.proposals().add(new Entry.Amend(config.raisedTo(level)), reply, outcome -> synced());
+            term.proposals().add(new Entry.Amend(amendment().raise(level)), reply, outcome -> synced());
         } else {
             reply.accept(NOT_THE_AMENDER);
         }
@@ -99,17 +135,17 @@ final class AdminHandler {
     /** A repeat of an amendment that went through is a success too. */
     private Answer amended(Topology wanted, long baseVersion) {
         ClusterConfig charter = stocks.estate().charter();
-        return charter.version() == baseVersion + 1 && charter.topology().equals(wanted)
-                ? synced()
-                : new Answer.Invalid(
-                        "base_version",
-                        "is " + baseVersion + ", but version " + charter.version() + " is in force. Edit that one.");
+        return charter.version() > baseVersion && charter.topology().equals(wanted) ? synced() : stale(baseVersion);
+    }
+
+    private Answer stale(long baseVersion) {
+        long inForce = stocks.estate().charter().version();
+        return new Answer.Invalid(
+                "base_version", "is " + baseVersion + ", but version " + inForce + " is in force. Edit that one.");
     }
 
     private Answer synced() {
-        List<String> fenced =
-                exchange.fencedCells().stream().map(this::cellName).toList();
-        return new Answer.Synced(stocks.books().lastSeq(), stocks.estate().charter(), fenced);
+        return new Answer.Synced(stocks.books().lastSeq(), stocks.estate().charter(), fencedCells());
     }
 
     CellReport cellReport() {

@@ -42,6 +42,10 @@ public sealed interface Answer {
     @JsonTypeName("Unavailable")
     record Unavailable(String why) implements Answer {}
 
+    /** The cell does not decide the ID, or not yet. The sender reads the configuration again. */
+    @JsonTypeName("Misdirected")
+    record Misdirected(String why) implements Answer {}
+
     @JsonTypeName("Quoted")
     record Quoted(Decision decision) implements Answer {}
 

@@ -1,6 +1,7 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.ClusterConfig;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,9 +18,11 @@ final class Exchange {
     private final LeaderContext term;
     private final ResourceStates stocks;
     private final Timeline time;
-    private final List<Peer> peers;
+    private final List<Peer> peers = new ArrayList<>();
     private final Lender lender;
     private final Borrower borrower;
+    private final Witnesses witnesses;
+    private final Inheritance inheritance;
     private final Set<Integer> fencesProposed = new HashSet<>();
     private long charterProposed;
 
@@ -27,12 +30,23 @@ final class Exchange {
         this.term = term;
         stocks = term.stocks();
         time = term.time();
-        peers = IntStream.range(0, stocks.estate().cellCount())
-                .filter(cell -> cell != stocks.cell())
-                .mapToObj(cell -> new Peer(cell, time.now()))
-                .toList();
+        takeUpEstate();
+        witnesses = new Witnesses(term);
+        inheritance = new Inheritance(term, peers);
         lender = new Lender(term, peers);
         borrower = new Borrower(term);
+    }
+
+    /** Cells are only ever added to the end. */
+    void takeUpEstate() {
+        IntStream.range(0, stocks.estate().cellCount())
+                .filter(cell -> cell != stocks.cell())
+                .skip(peers.size())
+                .forEach(cell -> peers.add(new Peer(cell, time.now())));
+    }
+
+    Witnesses witnesses() {
+        return witnesses;
     }
 
     List<Peer> peers() {
@@ -61,8 +75,16 @@ final class Exchange {
 
     /** Returns whether a silent cell has come back. */
     boolean hear(Message.Gossip news) {
+        boolean known = news.cell() < stocks.estate().cellCount();
+        if ((known && isFenced(news.cell())) || !witnesses.hear(news.cell(), news.status()) || !known) {
+            return false;
+        }
         Peer peer = peer(news.cell());
-        if (stocks.books().fenced(peer.cell) || fencesProposed.contains(peer.cell) || !supersedes(news, peer.news)) {
+        if (!supersedes(news, peer.news)) {
+            return false;
+        }
+        followFences(news);
+        if (witnesses.wentBack()) {
             return false;
         }
         boolean recovered = peer.silent;
@@ -75,17 +97,19 @@ final class Exchange {
         if (news.charterVersion() == charter().version()) {
             term.pricing().hear(peer.cell, news.prices(), time.nowS());
         }
-        follow(news);
+        followConfig(news);
         return recovered;
     }
 
-    /** Notices silence, and sends the routine news. Returns whether a fenced cell still holds a loan. */
+    /** Notices silence, and sends the routine news. Returns whether lease time must run for another cell's sake. */
     boolean sweep() {
-        boolean reclaiming = false;
+        boolean reclaiming = inheritance.sweep();
+        witnesses.log(false);
         for (Peer peer : peers) {
             if (!peer.silent && time.now() - peer.heardAt > term.timeouts().silenceLimit()) {
                 peer.silent = true;
                 term.timeouts().cellFellSilent();
+                witnesses.log(true);
                 lender.fellSilent();
             }
             if (peer.silent) {
@@ -132,6 +156,10 @@ final class Exchange {
     private void send(Peer peer) {
         peer.urgent = false;
         peer.sentAt = time.now();
+        if (witnesses.wentBack()) {
+            return;
+        }
+        LedgerView books = stocks.books();
         Message.Gossip heard = peer.current();
         boolean behind = heard != null && heard.charterVersion() < charter().version();
         term.outbox()
@@ -146,22 +174,35 @@ final class Exchange {
                                 fencedCells(),
                                 lender.offerTo(peer),
                                 borrower.demandOn(peer),
-                                term.pricing().newsFor(peer.cell)));
+                                term.pricing().newsFor(peer.cell),
+                                new Message.Status(
+                                        books.progress().lineage(),
+                                        books.lastSeq(),
+                                        witnesses.markOf(peer.cell),
+                                        inheritance.formerUse())));
     }
 
-    /** Takes up a later topology, and the fences that the sender knows of. */
-    private void follow(Message.Gossip news) {
+    /** A fenced cell takes up none, since its own last version may be one that the others never had. */
+    private void followConfig(Message.Gossip news) {
         ClusterConfig offered = news.charter();
         if (offered != null
+                && !isFenced(stocks.cell())
                 && offered.version() > Math.max(charterProposed, charter().version())) {
             charterProposed = offered.version();
             term.proposals().add(new Entry.Amend(offered), outcome -> {});
         }
+    }
+
+    private void followFences(Message.Gossip news) {
         for (int cell : news.fencedCells()) {
-            if (!stocks.books().fenced(cell) && fencesProposed.add(cell)) {
-                term.proposals().add(new Entry.Fence(cell), outcome -> {});
+            if (cell < stocks.estate().cellCount() && !isFenced(cell)) {
+                term.proposals().add(fence(cell), outcome -> {});
             }
         }
+    }
+
+    private boolean isFenced(int cell) {
+        return stocks.books().fenced(cell) || fencesProposed.contains(cell);
     }
 
     private ClusterConfig charter() {

@@ -28,6 +28,7 @@ public final class Leader {
     private final Pipeline pipeline;
     private final Exchange exchange;
     private final AdminHandler backOffice;
+    private final Jurisdiction jurisdiction;
     private final LeaseClock leaseClock;
     private final Promises promises;
     private final PriceCheckpoint notebook;
@@ -48,17 +49,30 @@ public final class Leader {
         pipeline = frontDesk.pipeline();
         exchange = new Exchange(term);
         backOffice = new AdminHandler(term, exchange, frontDesk::undecidedCount);
+        jurisdiction = new Jurisdiction(stocks, exchange.witnesses());
         leaseClock = new LeaseClock(term);
         promises = new Promises(term);
         notebook = new PriceCheckpoint(term, opening.notes());
         time.at(nowMicros, this::sweep);
     }
 
+    /**
+     * For a cell whose replicas have all just started: it serves only once the others have said how far it had come.
+     *
+     * @param cells how many the node has addresses of, with its own
+     */
+    public void awaitWitnesses(int cells) {
+        exchange.witnesses().await(cells);
+    }
+
     /** The reply is called exactly once, on this thread. */
     public void request(Request request, Consumer<Answer> caller, long nowMicros) {
         time.moveTo(nowMicros);
         Consumer<Answer> reply = promises.informing(caller);
-        if (request instanceof Request.Submit submit) {
+        Answer obstacle = jurisdiction.obstacle(request);
+        if (obstacle != null) {
+            reply.accept(obstacle);
+        } else if (request instanceof Request.Submit submit) {
             frontDesk.submit(submit.query(), submit.timeoutMs(), reply);
         } else if (request instanceof Request.Complete complete) {
             frontDesk.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
@@ -72,6 +86,8 @@ public final class Leader {
             frontDesk.quote(quote.query(), reply);
         } else if (request instanceof Request.Amend amend) {
             backOffice.amend(amend.topology(), amend.baseVersion(), reply);
+        } else if (request instanceof Request.Assign assign) {
+            backOffice.assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply);
         } else if (request instanceof Request.Fence fence) {
             backOffice.fence(fence.cell(), reply);
         } else if (request instanceof Request.Report) {
@@ -108,6 +124,7 @@ public final class Leader {
         if (stocks.takeUp(applied.books())) {
             term.timeouts().takeUp(stocks.estate());
             term.pricing().amend(stocks.estate());
+            exchange.takeUpEstate();
         }
         term.leases().add(applied);
         term.proposals().applied(applied);
@@ -171,6 +188,9 @@ public final class Leader {
 
     /** It comes after planning, so that a query whose loan fell short can use the part that came. */
     private void settleLoans() {
+        if (exchange.witnesses().awaited() || exchange.witnesses().wentBack()) {
+            return;
+        }
         for (int resource = unsettled.nextSetBit(0); resource >= 0; resource = unsettled.nextSetBit(resource + 1)) {
             exchange.settle(stocks.get(resource));
         }

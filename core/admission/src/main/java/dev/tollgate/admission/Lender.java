@@ -65,7 +65,7 @@ final class Lender {
     }
 
     void recountUse(ResourceState stock) {
-        long used = 0;
+        long used = stock.withheld;
         for (Peer peer : peers) {
             used += use(stock, peer);
         }

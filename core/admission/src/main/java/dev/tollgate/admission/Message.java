@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tollgate.ledger.Lineage;
 import dev.tollgate.model.ClusterConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,18 @@ public sealed interface Message {
             List<Integer> fencedCells,
             Offer asOwner,
             Demand asBorrower,
-            double[] prices)
+            double[] prices,
+            @Nullable Status status)
             implements Message {}
+
+    /**
+     * Where the sender's log stands. The first release sends none.
+     *
+     * @param events how many its history has
+     * @param seen the furthest that it has seen the receiver's log
+     * @param formerUse by move, the most that it has in use or on loan under the old index
+     */
+    record Status(Lineage lineage, long events, Lineage.@Nullable Mark seen, long[] formerUse) {}
 
     /**
      * By the owner's resources, in order.

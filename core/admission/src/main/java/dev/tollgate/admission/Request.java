@@ -3,6 +3,7 @@ package dev.tollgate.admission;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Topology;
 import org.jspecify.annotations.Nullable;
@@ -10,21 +11,31 @@ import org.jspecify.annotations.Nullable;
 /** What a cell's leader can be asked. Those that name an ID go to its home. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Request {
+    /** Only the ID's home answers these. It is no subtype, since Jackson finds only direct ones. */
+    interface OfId {
+        String id();
+    }
+
     /** Answered with {@link Answer.Pending} if the query still waits after {@code timeoutMs}. */
     @JsonTypeName("Submit")
-    record Submit(Query query, long timeoutMs) implements Request {}
+    record Submit(Query query, long timeoutMs) implements Request, OfId {
+        @Override
+        public String id() {
+            return query.id();
+        }
+    }
 
     @JsonTypeName("Get")
-    record Get(String id) implements Request {}
+    record Get(String id) implements Request, OfId {}
 
     @JsonTypeName("Renew")
-    record Renew(String id) implements Request {}
+    record Renew(String id) implements Request, OfId {}
 
     @JsonTypeName("Complete")
-    record Complete(String id, @Nullable Actual actual) implements Request {}
+    record Complete(String id, @Nullable Actual actual) implements Request, OfId {}
 
     @JsonTypeName("Cancel")
-    record Cancel(String id) implements Request {}
+    record Cancel(String id) implements Request, OfId {}
 
     @JsonTypeName("Quote")
     record Quote(Query query) implements Request {}
@@ -48,4 +59,8 @@ public sealed interface Request {
     /** Says that every node has reported that it can run this feature level. It goes where an amendment goes. */
     @JsonTypeName("RaiseFeatureLevel")
     record RaiseFeatureLevel(int level) implements Request {}
+
+    /** Gives sites and quotas to a cell, which may be a new one, in the version after {@code baseVersion}. */
+    @JsonTypeName("Assign")
+    record Assign(String cell, Assignment assignment, long baseVersion) implements Request {}
 }

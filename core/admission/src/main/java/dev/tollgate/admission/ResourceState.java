@@ -32,6 +32,9 @@ final class ResourceState {
     /** What is out with all borrowers if it is owned, and otherwise what is borrowed. */
     long onLoan;
 
+    /** If it has moved to this cell: the most that may still be in use under its former owners. */
+    long withheld;
+
     long usedByOthers;
     long healthy = Agent.FULLY_HEALTHY;
     boolean reachable = true;
@@ -75,7 +78,7 @@ final class ResourceState {
 
     /** What the cell may reserve without asking anyone. */
     long holding() {
-        return owned ? capacity() - onLoan : onLoan;
+        return owned ? capacity() - withheld - onLoan : onLoan;
     }
 
     /** What the cell holds and has not earmarked. It is negative after a loss of capacity. */

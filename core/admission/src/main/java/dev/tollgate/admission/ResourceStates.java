@@ -75,6 +75,11 @@ final class ResourceStates implements AvailableCapacity {
                 stock.reserved = latest.reserved()[stock.index];
                 touch(stock);
             }
+            long withheld = Math.min(stock.resource.capacity(), latest.custody().withheld(stock.index));
+            if (stock.withheld != withheld) {
+                stock.withheld = withheld;
+                touch(stock);
+            }
         }
         return amended;
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class LateInputsTest implements Outbox {
     private static final Topology TOPOLOGY = topology(1);
     private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 4, 3));
-    private static final Query AT_HOME = Query.of("q", 10, List.of(Input.of(List.of("s1"), 1, 1)));
+    private static final Query AT_HOME = Query.of("q@s1", 10, List.of(Input.of(List.of("s1"), 1, 1)));
 
     private final MemoryHistory history = new MemoryHistory();
     private final Ledger ledger = new Ledger(Snapshot.founding(FIRST, 1), history);
@@ -80,7 +80,7 @@ class LateInputsTest implements Outbox {
 
     @Test
     void aLoanIsNotUsedOnASiteThatHasLostItsCores() {
-        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 4))), 10_000));
+        send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0"), 1, 4))), 10_000));
         pass(1000);
         hear(0, 5000, 0, null, List.of());
         settle();
@@ -93,7 +93,7 @@ class LateInputsTest implements Outbox {
 
     @Test
     void aNewLeaderKeepsTheFloatsOfTheLast() {
-        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+        send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
         pass(1000);
         hear(0, 5000, 0, null, List.of());
         settle();
@@ -108,7 +108,7 @@ class LateInputsTest implements Outbox {
     @Test
     void aQueryThatComesLateInAnotherCellsElectionWaitsForItsEnd() {
         passWithLiveSites(2000);
-        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+        send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
 
         passWithLiveSites(800);
         assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
@@ -225,6 +225,7 @@ class LateInputsTest implements Outbox {
         Message.Offer offer = new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, 60);
         Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], 0);
         long version = charter == null ? 1 : charter.version();
-        leader.receive(new Message.Gossip(cell, 1, ++now, version, charter, fenced, offer, demand, new double[0]), now);
+        leader.receive(
+                new Message.Gossip(cell, 1, ++now, version, charter, fenced, offer, demand, new double[0], null), now);
     }
 }

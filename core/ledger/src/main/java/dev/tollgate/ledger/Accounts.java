@@ -17,7 +17,8 @@ final class Accounts {
     private final int cell;
     private final EventWriter events;
     private final Loans loans;
-    private final long[] fencedAtMs;
+    private long[] fencedAtMs;
+    private Custody custody;
     private Estate estate;
     private long[] reserved;
     private long[] capacityInForce;
@@ -29,6 +30,7 @@ final class Accounts {
         loans = new Loans(snapshot.loans());
         fencedAtMs = snapshot.fencedAtMs().clone();
         capacityInForce = snapshot.capacityInForce().clone();
+        custody = snapshot.custody();
         reserved = new long[estate.resourceCount()];
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }
@@ -50,9 +52,18 @@ final class Accounts {
         return capacityInForce.clone();
     }
 
-    LedgerView books(long clockMs, int liveLeases) {
+    LedgerView books(long clockMs, int liveLeases, Progress progress) {
         return new LedgerView(
-                estate, cell, reserved.clone(), loans.copy(), fencedAtMs.clone(), clockMs, events.tally(), liveLeases);
+                estate,
+                cell,
+                reserved.clone(),
+                loans.copy(),
+                fencedAtMs.clone(),
+                clockMs,
+                events.tally(),
+                liveLeases,
+                progress,
+                custody);
     }
 
     /** Why the claims cannot be reserved once {@code freed} is released, or null if they can. */
@@ -130,11 +141,15 @@ final class Accounts {
         return DONE;
     }
 
-    Outcome amend(ClusterConfig charter) {
+    Outcome amend(ClusterConfig charter, long clockMs) {
         if (charter.version() <= estate.charter().version()) {
             return new Outcome.Refused("a later topology is already in force");
         }
+        Estate before = estate;
         estate = new Estate(charter);
+        custody = custody.amended(before, estate, cell, clockMs);
+        fencedAtMs = Arrays.copyOf(fencedAtMs, estate.cellCount());
+        Arrays.fill(fencedAtMs, before.cellCount(), estate.cellCount(), LedgerView.NOT_FENCED);
         reserved = Arrays.copyOf(reserved, estate.resourceCount());
         capacityInForce = Arrays.copyOf(capacityInForce, estate.resourceCount());
         loans.grow(estate);
@@ -151,6 +166,15 @@ final class Accounts {
         return DONE;
     }
 
+    void settleSites(int count) {
+        custody = custody.settling(count);
+    }
+
+    void withhold(int resource, long amount) {
+        custody = custody.withholdingAtMost(resource, amount);
+        enforceCapacityIfDrained(resource);
+    }
+
     void writeCharter() {
         events.write((seq, time) -> new Event.Amend(seq, time, estate.charter()));
     }
@@ -159,7 +183,7 @@ final class Accounts {
     private long spare(int index) {
         Resource resource = estate.resource(index);
         long holding = resource.owner() == cell
-                ? resource.capacity() - loans.outstanding(index)
+                ? resource.capacity() - custody.withheld(index) - loans.outstanding(index)
                 : loans.outstanding(index, cell);
         return holding - reserved[index];
     }

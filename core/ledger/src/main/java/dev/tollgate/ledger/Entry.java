@@ -6,6 +6,7 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a cell's log. Resources and cells are indexes into the estate. The type names are a stored format. */
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.LongestLease.class, name = "longest_lease"),
     @JsonSubTypes.Type(value = Entry.Amend.class, name = "amend"),
     @JsonSubTypes.Type(value = Entry.Fence.class, name = "fence"),
+    @JsonSubTypes.Type(value = Entry.Seen.class, name = "seen"),
+    @JsonSubTypes.Type(value = Entry.WentBack.class, name = "went_back"),
+    @JsonSubTypes.Type(value = Entry.SettleSites.class, name = "settle_sites"),
+    @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
 public sealed interface Entry {
@@ -58,6 +63,18 @@ public sealed interface Entry {
     record Amend(ClusterConfig charter) implements Entry {}
 
     record Fence(int cell) implements Entry {}
+
+    /** How far other cells' logs have come, by cell. */
+    record Seen(Map<Integer, Lineage.Mark> marks) implements Entry {}
+
+    /** Another cell has seen this log further along. The commit shows that the proposer was not merely deposed. */
+    record WentBack() implements Entry {}
+
+    /** Every other cell that is not fenced has logged this many sites. */
+    record SettleSites(int count) implements Entry {}
+
+    /** Lowers what an heir keeps back of a resource that has moved to it. */
+    record Withhold(int resource, long amount) implements Entry {}
 
     /** What the prices have learned, for the next leader. The ledger only keeps the latest. */
     record Note(double[] figures) implements Entry {}

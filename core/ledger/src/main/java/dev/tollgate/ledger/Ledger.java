@@ -32,6 +32,7 @@ public final class Ledger {
     private long batchSeq;
     private List<Decided> released = new ArrayList<>();
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
+    private Progress progress;
     private long timeMs;
     private double[] note = {};
     private long notedAtMs;
@@ -44,6 +45,7 @@ public final class Ledger {
         leases = new Leases(snapshot);
         epoch = snapshot.epoch();
         batchSeq = snapshot.batchSeq();
+        progress = snapshot.progress();
     }
 
     /** Null if the batch is out of turn. It then changes nothing, and nor will any later one of its epoch. */
@@ -55,6 +57,7 @@ public final class Ledger {
         }
         epoch = batch.epoch();
         batchSeq = batch.seq();
+        progress = progress.after(batch);
         timeMs = batch.timeMs();
         events.setTime(timeMs);
         if (events.tally().events() == 0) {
@@ -71,7 +74,7 @@ public final class Ledger {
     }
 
     public LedgerView books() {
-        return accounts.books(leases.clockMs(), leases.size());
+        return accounts.books(leases.clockMs(), leases.size(), progress);
     }
 
     /** Later batches do not change it. */
@@ -87,7 +90,9 @@ public final class Ledger {
                 books.loans().counters(),
                 accounts.capacityInForce(),
                 books.fencedAtMs(),
-                leases.stored());
+                leases.stored(),
+                progress,
+                books.custody());
     }
 
     private Outcome apply(Entry entry) {
@@ -112,9 +117,17 @@ public final class Ledger {
         } else if (entry instanceof Entry.LongestLease longest) {
             return accounts.raiseLongestLease(longest.owner(), longest.borrower(), longest.seconds());
         } else if (entry instanceof Entry.Amend amend) {
-            return accounts.amend(amend.charter());
+            return accounts.amend(amend.charter(), leases.clockMs());
         } else if (entry instanceof Entry.Fence fence) {
             return accounts.fence(fence.cell(), leases.clockMs());
+        } else if (entry instanceof Entry.SettleSites settled) {
+            accounts.settleSites(settled.count());
+        } else if (entry instanceof Entry.Withhold withhold) {
+            accounts.withhold(withhold.resource(), withhold.amount());
+        } else if (entry instanceof Entry.Seen seen) {
+            progress = progress.having(seen.marks());
+        } else if (entry instanceof Entry.WentBack) {
+            progress = progress.foundBehind();
         } else if (entry instanceof Entry.Note noted) {
             note = noted.figures();
             notedAtMs = timeMs;

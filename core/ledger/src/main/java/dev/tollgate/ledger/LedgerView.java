@@ -17,7 +17,9 @@ public record LedgerView(
         long[] fencedAtMs,
         long clockMs,
         Tally tally,
-        int liveLeases) {
+        int liveLeases,
+        Progress progress,
+        Custody custody) {
     public static final long NOT_FENCED = -1;
 
     /** That of the latest event. */
@@ -31,7 +33,7 @@ public record LedgerView(
 
     /** Whether one of the cell's own resources has more reserved and lent than its lowered capacity. */
     public boolean draining(int resource) {
-        return reserved[resource] + loans.outstanding(resource)
+        return reserved[resource] + loans.outstanding(resource) + custody.withheld(resource)
                 > estate.resource(resource).capacity();
     }
 

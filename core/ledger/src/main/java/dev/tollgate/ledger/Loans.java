@@ -16,7 +16,7 @@ public final class Loans {
 
     private long[][] lent;
     private long[][] returned;
-    private final long[][] longestLeaseS;
+    private long[][] longestLeaseS;
 
     Loans(Estate estate) {
         this(new Counters(new long[0][], new long[0][], new long[estate.cellCount()][estate.cellCount()]));
@@ -33,14 +33,18 @@ public final class Loans {
         return new Loans(counters());
     }
 
-    /** Makes room for the resources that a later version of the estate adds. */
+    /** Makes room for the resources and cells that a later version of the estate adds. */
     public void grow(Estate estate) {
-        int known = lent.length;
-        lent = Arrays.copyOf(lent, estate.resourceCount());
-        returned = Arrays.copyOf(returned, estate.resourceCount());
-        long[] zeros = new long[estate.cellCount()];
-        Arrays.fill(lent, known, lent.length, zeros);
-        Arrays.fill(returned, known, returned.length, zeros);
+        lent = grown(lent, estate.resourceCount(), estate.cellCount());
+        returned = grown(returned, estate.resourceCount(), estate.cellCount());
+        longestLeaseS = grown(longestLeaseS, estate.cellCount(), estate.cellCount());
+    }
+
+    private static long[][] grown(long[][] table, int rows, int columns) {
+        long[][] grown = Arrays.copyOf(table, rows);
+        Arrays.fill(grown, table.length, rows, new long[columns]);
+        Arrays.setAll(grown, row -> grown[row].length < columns ? Arrays.copyOf(grown[row], columns) : grown[row]);
+        return grown;
     }
 
     public long lent(int resource, int borrower) {

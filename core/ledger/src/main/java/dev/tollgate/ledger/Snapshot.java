@@ -1,5 +1,7 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import java.util.Arrays;
@@ -22,7 +24,15 @@ public record Snapshot(
         Loans.Counters loans,
         long[] capacityInForce,
         long[] fencedAtMs,
-        List<HeldLease> leases) {
+        List<HeldLease> leases,
+        Progress progress,
+        Custody custody) {
+    /** The first release stored neither of the last two. */
+    public Snapshot {
+        progress = requireNonNullElseGet(progress, () -> Progress.from(epoch, batchSeq));
+        custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
+    }
+
     /** One live reservation. */
     public record HeldLease(String id, Claims claims, long lengthMs, long deadlineMs) {}
 
@@ -36,10 +46,23 @@ public record Snapshot(
         Estate estate = new Estate(charter);
         long[] fencedAtMs = new long[estate.cellCount()];
         Arrays.fill(fencedAtMs, LedgerView.NOT_FENCED);
+        Custody custody = Custody.founding(estate, cell);
         long[] capacities = IntStream.range(0, estate.resourceCount())
-                .mapToLong(index -> estate.resource(index).capacity())
+                .mapToLong(index ->
+                        custody.withheld(index) > 0 ? 0 : estate.resource(index).capacity())
                 .toArray();
         return new Snapshot(
-                charter, cell, -1, 0, Tally.NONE, 0, new Loans(estate).counters(), capacities, fencedAtMs, List.of());
+                charter,
+                cell,
+                -1,
+                0,
+                Tally.NONE,
+                0,
+                new Loans(estate).counters(),
+                capacities,
+                fencedAtMs,
+                List.of(),
+                Progress.from(-1, 0),
+                custody);
     }
 }

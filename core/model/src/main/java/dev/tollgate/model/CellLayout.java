@@ -1,6 +1,7 @@
 package dev.tollgate.model;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,18 +62,46 @@ public final class CellLayout {
         return List.copyOf(cells);
     }
 
-    /** Gives each site that has no cell to that of the nearest site that has one, in its own region if possible. */
-    static List<Cell> extend(List<Cell> cells, Topology topology) {
+    /** Where the replicas of a new cell stand: at none of the lost sites but its own, and at none that is retired. */
+    static List<String> replicasFor(Topology topology, List<String> sites, Set<String> lost, int replicas) {
+        List<Site> usable = topology.sites().stream()
+                .filter(site -> site.state() != Site.State.RETIRED)
+                .filter(site -> sites.contains(site.name()) || !lost.contains(site.name()))
+                .toList();
+        Set<String> names = usable.stream().map(Site::name).collect(Collectors.toSet());
+        if (Collections.disjoint(names, sites)) {
+            throw new InvalidInputException("sites", "has no site that is not retired. A new cell needs one.");
+        }
+        List<Link> links = topology.links().stream()
+                .filter(link -> names.contains(link.a()) && names.contains(link.b()))
+                .toList();
+        CellLayout layout = new CellLayout(new Topology(usable, links));
+        List<Integer> group =
+                layout.all().filter(site -> sites.contains(layout.name(site))).toList();
+        return layout.names(layout.replicaSites(group, replicas));
+    }
+
+    /** Gives each site that has no cell to that of the nearest site, in its own region if possible, that is not fenced. */
+    static List<Cell> extend(List<Cell> cells, Topology topology, Collection<String> fencedCells) {
         CellLayout layout = new CellLayout(topology);
         Map<String, Cell> cellOf = new HashMap<>();
         cells.forEach(cell -> cell.sites().forEach(site -> cellOf.put(site, cell)));
-        List<Integer> placed = layout.all()
-                .filter(site -> cellOf.containsKey(layout.name(site)))
-                .toList();
-        layout.all()
-                .forEach(site -> cellOf.putIfAbsent(
-                        layout.name(site),
-                        cellOf.get(layout.name(Collections.min(placed, layout.nearestInRegionFirst(site))))));
+        Map<Integer, Cell> standing = new TreeMap<>();
+        layout.all().forEach(site -> {
+            Cell cell = cellOf.get(layout.name(site));
+            if (cell != null && !fencedCells.contains(cell.name())) {
+                standing.put(site, cell);
+            }
+        });
+        layout.all().filter(site -> !cellOf.containsKey(layout.name(site))).forEach(site -> {
+            if (standing.isEmpty()) {
+                throw new InvalidInputException(
+                        "sites", "adds a site, but fenced cells own all the others. Move one first.");
+            }
+            cellOf.put(
+                    layout.name(site),
+                    standing.get(Collections.min(standing.keySet(), layout.nearestInRegionFirst(site))));
+        });
         return cells.stream()
                 .map(cell -> new Cell(
                         cell.name(),

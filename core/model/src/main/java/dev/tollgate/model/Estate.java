@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,10 @@ public final class Estate {
     /** The capacity of a quota that has been lifted: never reached, yet safe to add to. */
     private static final long UNLIMITED = 1L << 55;
 
+    private static final Pattern CELL_NUMBER = Pattern.compile("0|[1-9][0-9]{0,3}");
+
     private final ClusterConfig charter;
+    private final Ownership ownership;
     private final Map<String, Integer> siteIndexes;
     private final Map<String, Integer> cellIndexes;
     private final Map<String, Integer> resourceIndexes;
@@ -29,6 +33,7 @@ public final class Estate {
 
     public Estate(ClusterConfig charter) {
         this.charter = charter;
+        ownership = charter.owners();
         siteIndexes = indexes(topology().sites().stream().map(Site::name).toList());
         cellIndexes = indexes(cells().stream().map(Cell::name).toList());
         resourceIndexes = indexes(charter.resources());
@@ -44,6 +49,7 @@ public final class Estate {
         Arrays.stream(resourceBetween).forEach(row -> Arrays.fill(row, NONE));
         charter.resources().forEach(this::defineAsRemoved);
         defineCurrentResources();
+        moves().forEach(this::defineAsClosed);
     }
 
     /** A first version, with the default cells. */
@@ -126,15 +132,72 @@ public final class Estate {
         return own != null ? own : limits.get(TenantLimit.OTHERS);
     }
 
-    /** The cell that decides the ID, for ever: that of its {@code @SITE}, or else one picked by its CRC-32. */
+    /** Oldest first. */
+    public List<Ownership.Move> moves() {
+        return ownership.moves();
+    }
+
+    /** The index under which a resource is open now, which is its own unless it has moved. */
+    public int successor(int resource) {
+        return resourceIndex(charter.resources().get(resource));
+    }
+
+    /** Whether the resource came to its owner by a move. */
+    public boolean inherited(int resource) {
+        return moves().stream().anyMatch(move -> move.to() == resource);
+    }
+
+    /** The cell that decides the site's IDs: the first that it belonged to. */
+    public int homeOfSite(int site) {
+        return ownership.homes().getOrDefault(site(site).name(), cellOfSite[site]);
+    }
+
+    /** How an ID of that site must end for that cell to be its home. */
+    public String suffix(int site, int cell) {
+        return "@" + site(site).name() + (homeOfSite(site) == cell ? "" : ":" + cell);
+    }
+
+    /** One way for an ID to end so that the cell is its home. */
+    public String suffixOf(int cell) {
+        List<String> sites = cells().get(cell).sites();
+        return suffix(sites.isEmpty() ? 0 : siteIndex(sites.get(0)), cell);
+    }
+
+    /**
+     * The cell that decides the ID, for ever: the one that it names, or the home of its {@code @SITE}, or else a founding
+     * cell picked by its CRC-32.
+     */
     public int homeOf(String id) {
         String site = QueryId.siteOf(id);
         if (site != null) {
-            return cellOfSite[knownSite("id", site)];
+            int index = knownSite("id", site);
+            String cell = QueryId.cellOf(id);
+            return cell == null ? homeOfSite(index) : knownCell(cell);
         }
         CRC32 hash = new CRC32();
         hash.update(id.getBytes(StandardCharsets.UTF_8));
-        return (int) (hash.getValue() % cellCount());
+        return (int) (hash.getValue() % ownership.foundingCells());
+    }
+
+    /** Whether {@link #homeOf} has an answer. A later version may have one where this has none. */
+    public boolean knowsHomeOf(String id) {
+        String site = QueryId.siteOf(id);
+        String cell = QueryId.cellOf(id);
+        return site == null || (siteIndex(site) != NONE && (cell == null || isCell(cell)));
+    }
+
+    private boolean isCell(String number) {
+        return hasLevel(FeatureLevel.ONE)
+                && CELL_NUMBER.matcher(number).matches()
+                && Integer.parseInt(number) < cellCount();
+    }
+
+    private int knownCell(String number) {
+        if (!isCell(number)) {
+            throw new InvalidInputException(
+                    "id", "ends in ':" + number + "', which numbers no cell. GET /v1/home gives an ending to use.");
+        }
+        return Integer.parseInt(number);
     }
 
     /** Throws an {@link InvalidInputException} if the query names a site that the estate has never had. */
@@ -174,6 +237,15 @@ public final class Estate {
         } else if (arrow >= 0) {
             defineLink(name.substring(0, arrow), name.substring(arrow + 1), 0, 0, 0);
         }
+    }
+
+    /** It keeps its kind, for the leases that still rest on it, but no query can name it. */
+    private void defineAsClosed(Ownership.Move move) {
+        Resource open = resources[successor(move.from())];
+        String name = "v" + move.version() + "/" + open.name();
+        resources[move.from()] = new Resource(
+                name, open.kind(), open.from(), open.to(), 0, open.usdPerGb(), open.rttMs(), move.formerOwner());
+        resourceIndexes.put(name, move.from());
     }
 
     private void defineCurrentResources() {
@@ -218,7 +290,15 @@ public final class Estate {
     }
 
     private void defineQuota(String name, long capacity) {
-        define(new Resource(name, Resource.Kind.QUOTA, NONE, NONE, capacity, 0, 0, resourceIndex(name) % cellCount()));
+        define(new Resource(
+                name,
+                Resource.Kind.QUOTA,
+                NONE,
+                NONE,
+                capacity,
+                0,
+                0,
+                ownership.quotaOwner(name, resourceIndex(name))));
     }
 
     private void define(Resource resource) {
@@ -231,7 +311,7 @@ public final class Estate {
 
     private static Map<String, Integer> indexes(List<String> names) {
         Map<String, Integer> indexes = new HashMap<>();
-        names.forEach(name -> indexes.put(name, indexes.size()));
+        IntStream.range(0, names.size()).forEach(index -> indexes.put(names.get(index), index));
         return indexes;
     }
 }

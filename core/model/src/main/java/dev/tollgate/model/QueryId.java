@@ -2,10 +2,11 @@ package dev.tollgate.model;
 
 import org.jspecify.annotations.Nullable;
 
-/** The form of a query's ID: a key, then optionally {@code @SITE}. */
+/** The form of a query's ID: a key, then optionally {@code @SITE}, or {@code @SITE:N} to name cell N as its home. */
 public final class QueryId {
     private static final int MAX_KEY = 200;
-    private static final int MAX_SITE = 63;
+    /** A name, and a cell's number. */
+    private static final int MAX_SITE = 63 + 5;
 
     private QueryId() {}
 
@@ -29,7 +30,18 @@ public final class QueryId {
 
     public static @Nullable String siteOf(String id) {
         int at = id.indexOf('@');
-        return at < 0 ? null : id.substring(at + 1);
+        if (at < 0) {
+            return null;
+        }
+        int colon = id.indexOf(':', at);
+        return id.substring(at + 1, colon < 0 ? id.length() : colon);
+    }
+
+    /** What follows the site and its colon. */
+    public static @Nullable String cellOf(String id) {
+        int at = id.indexOf('@');
+        int colon = at < 0 ? -1 : id.indexOf(':', at);
+        return colon < 0 ? null : id.substring(colon + 1);
     }
 
     /** Another ID with the same beginning and the same site. */

@@ -1,6 +1,7 @@
 package dev.tollgate.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code GET /v1/topology}.
@@ -15,7 +16,8 @@ public record TopologyView(
         List<Cell> cells,
         List<String> resources,
         List<String> fencedCells,
-        int featureLevel) {
+        int featureLevel,
+        @Nullable Ownership ownership) {
 
     public static TopologyView of(ClusterConfig charter, boolean latest, List<String> fencedCells) {
         return new TopologyView(
@@ -25,10 +27,16 @@ public record TopologyView(
                 charter.cells(),
                 charter.resources(),
                 fencedCells,
-                charter.featureLevel());
+                charter.featureLevel(),
+                charter.ownership());
     }
 
     public ClusterConfig charter() {
-        return new ClusterConfig(version, topology, cells, resources, featureLevel);
+        return new ClusterConfig(version, topology, cells, resources, featureLevel, ownership);
+    }
+
+    /** What the cluster would make of a change. */
+    public Amendment amendment() {
+        return new Amendment(charter(), fencedCells);
     }
 }

@@ -23,6 +23,9 @@ final class LeaderThread implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderThread.class);
     private static final Answer NOT_LEADING = new Answer.Unavailable("This replica does not lead its cell.");
     private static final Answer OVERLOADED = new Answer.Overloaded("The cell's leader has too many requests waiting.");
+    /** A cell that has had a leader for less than this, since this replica started, may have come back on old disks. */
+    private static final long COLD_MICROS = 5_000_000;
+
     private static final long NO_EPOCH = -1;
     private static final long MAX_SLEEP_MICROS = 100_000;
     private static final long REOPEN_PAUSE_MICROS = 20_000;
@@ -46,17 +49,21 @@ final class LeaderThread implements AutoCloseable {
     private final AtomicLong lostEpoch = new AtomicLong(NO_EPOCH);
     private final Consensus consensus;
     private final Founder founder;
+    private final int cells;
     private final Thread thread;
     private volatile long epoch = NO_EPOCH;
     private volatile boolean closed;
     private volatile Set<String> shedTenants = Set.of();
     private long lastEpoch = NO_EPOCH;
     private long reopenAtMicros;
+    private boolean everLed;
+    private long leaderlessAtMicros;
     private @Nullable Leader leader;
 
-    LeaderThread(Consensus consensus, Founder founder, Consumer<Throwable> onDeath) {
+    LeaderThread(Consensus consensus, Founder founder, int cells, Consumer<Throwable> onDeath) {
         this.consensus = consensus;
         this.founder = founder;
+        this.cells = cells;
         thread = Threads.named("leader").newThread(this::run);
         thread.setUncaughtExceptionHandler((dead, cause) -> onDeath.accept(cause));
     }
@@ -137,6 +144,10 @@ final class LeaderThread implements AutoCloseable {
     /** Returns when the next turn is due. */
     private long turn() {
         long term = consensus.leadingTerm();
+        if (!everLed) {
+            leaderlessAtMicros = nowMicros();
+            everLed = consensus.leader() != null;
+        }
         if (epoch != NO_EPOCH && (Epochs.termOf(epoch) != term || lostEpoch.get() >= epoch)) {
             resign();
         }
@@ -161,6 +172,9 @@ final class LeaderThread implements AutoCloseable {
         }
         if (leader == null) {
             leader = founder.found(applied, nowMicros());
+            if (nowMicros() - leaderlessAtMicros < COLD_MICROS) {
+                leader.awaitWitnesses(cells);
+            }
             LOG.info("Leading in epoch {}.", epoch);
         } else {
             leader.applied(applied, nowMicros());

@@ -29,6 +29,7 @@ import java.net.BindException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -103,7 +104,16 @@ public final class Replica implements AutoCloseable {
                 consensus,
                 (opening, now) ->
                         new Leader(opening, config.name(), consensus.history(), policy, new Wiring(network), now),
+                cellsNamedIn(config),
                 this::fail);
+    }
+
+    private static int cellsNamedIn(NodeConfig config) {
+        return (int) config.peers().stream()
+                .map(NodeConfig.Peer::cell)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
     }
 
     private static int cellIndex(NodeConfig config) {

@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
         Switchboard switchboard = new Switchboard(loops, config, tls);
-        Cluster cluster = new Cluster(switchboard, config.founding(), siteServed(config));
+        Cluster cluster = Cluster.of(switchboard, config);
         switchboard.start();
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
@@ -160,15 +160,6 @@ public final class Node implements AutoCloseable {
         });
         switchboard.serveAsReplica(cluster.estate().cellIndex(config.cell()), replica);
         return replica;
-    }
-
-    /** A replica may stand at a site of another cell, but its readiness is that of its own. */
-    private static String siteServed(NodeConfig config) {
-        return config.founding().cells().stream()
-                .filter(cell -> cell.name().equals(config.cell()))
-                .map(cell -> cell.sites().get(0))
-                .findFirst()
-                .orElse(config.site());
     }
 
     private Tls tls(NodeConfig.Security security) throws IOException {

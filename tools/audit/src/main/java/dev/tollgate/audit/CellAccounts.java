@@ -76,15 +76,15 @@ final class CellAccounts {
         check(resource);
     }
 
-    void loan(Event.Loan loan) {
-        Event.Loan before = loans.put(new LoanKey(loan.resource(), loan.owner(), loan.borrower()), loan);
+    void loan(String account, Event.Loan loan) {
+        Event.Loan before = loans.put(new LoanKey(account, loan.owner(), loan.borrower()), loan);
         long lent = loan.lent() - (before == null ? 0 : before.lent());
         long returned = loan.returned() - (before == null ? 0 : before.returned());
         if (lent < 0 || returned < 0 || loan.returned() > loan.lent()) {
-            overbooked.accept("a counter of the loan of " + loan.resource() + " falls, or returned passes lent");
+            overbooked.accept("a counter of the loan of " + account + " falls, or returned passes lent");
         }
-        available.merge(loan.resource(), loan.owner().equals(cell) ? returned - lent : lent - returned, Long::sum);
-        check(loan.resource());
+        available.merge(account, loan.owner().equals(cell) ? returned - lent : lent - returned, Long::sum);
+        check(account);
     }
 
     private void check(String resource) {

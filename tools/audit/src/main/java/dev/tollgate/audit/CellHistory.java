@@ -7,7 +7,6 @@ import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
-import dev.tollgate.model.QueryId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,8 +82,11 @@ final class CellHistory {
     private void amend(Estate next) {
         if (estates.isEmpty()) {
             for (int owned : next.ownedBy(next.cellIndex(cell))) {
-                accounts.setCapacity(
-                        next.resource(owned).name(), next.resource(owned).capacity());
+                if (!next.inherited(owned)) {
+                    accounts.setCapacity(
+                            account(next, next.resource(owned).name()),
+                            next.resource(owned).capacity());
+                }
             }
         }
         estates.add(next);
@@ -95,7 +97,7 @@ final class CellHistory {
                 || estate().resource(estate().resourceIndex(change.resource())).capacity() != change.capacity()) {
             fault(Promise.CAPACITY, "the topology does not give it that capacity of " + change.resource());
         }
-        accounts.setCapacity(change.resource(), change.capacity());
+        accounts.setCapacity(account(estate(), change.resource()), change.capacity());
     }
 
     private void loan(Event.Loan loan) {
@@ -103,7 +105,7 @@ final class CellHistory {
                 || loan.owner().equals(cell) == loan.borrower().equals(cell)) {
             fault(Promise.CAPACITY, "the loan of " + loan.resource() + " has the wrong parties");
         }
-        accounts.loan(loan);
+        accounts.loan(account(estate(), loan.resource()), loan);
     }
 
     private void admit(Event.Admit admit) {
@@ -115,8 +117,10 @@ final class CellHistory {
             fault(Promise.RELEASE, admit.id() + " replaces " + query.replaces() + ", but does not complete it");
         }
         Map<String, Long> holds = CellAccounts.holds(estate(), query.tenant(), placement.reserved());
-        accounts.reserve(holds);
-        live.put(admit.id(), holds);
+        Map<String, Long> booked = new HashMap<>();
+        holds.forEach((name, amount) -> booked.put(account(estate(), name), amount));
+        accounts.reserve(booked);
+        live.put(admit.id(), booked);
         List<String> used = listUsed ? PlacementRules.used(placement) : List.of();
         decided(admit.id(), query, admit.decision(), new Fact.Grant(query.leaseS(), holds, used));
     }
@@ -153,12 +157,19 @@ final class CellHistory {
         facts.accept(new Fact.Released(release.id(), seq, release.cause()));
     }
 
-    /** Null if the estate lacks the ID's site. */
+    /** A resource that moves has an account under each owner, whose name must not change when it is closed. */
+    private static String account(Estate estate, String name) {
+        int index = estate.resourceIndex(name);
+        if (index == Estate.NONE || estate.moves().isEmpty()) {
+            return name;
+        }
+        return estate.charter().resources().get(index)
+                + (estate.inherited(index) ? " (moved, as resource " + index + ")" : "");
+    }
+
+    /** Null if the estate lacks the ID's site or cell. */
     static @Nullable String homeOf(Estate estate, String id) {
-        String site = QueryId.siteOf(id);
-        return site != null && estate.siteIndex(site) == Estate.NONE
-                ? null
-                : estate.cells().get(estate.homeOf(id)).name();
+        return estate.knowsHomeOf(id) ? estate.cells().get(estate.homeOf(id)).name() : null;
     }
 
     private @Nullable String ownerOf(String resource) {

@@ -77,7 +77,7 @@ final class TopologyCommand {
             Topology edited = Documents.read(file, Topology.class);
             try (TollgateClient client = connect()) {
                 TopologyView view = await(client.topology());
-                ClusterConfig next = view.charter().amend(edited);
+                ClusterConfig next = view.amendment().edit(edited);
                 if (next.topology().equals(view.topology()) && view.latest()) {
                     out().line("Version " + view.version() + " is this topology already.");
                 } else {

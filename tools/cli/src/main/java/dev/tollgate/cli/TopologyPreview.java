@@ -44,7 +44,7 @@ final class TopologyPreview {
         return lines;
     }
 
-    /** A quota stays with its first owner, and a fenced cell lends nothing more. */
+    /** A fenced cell lends nothing more. */
     static List<String> strandedQuotas(Estate estate, List<String> lostCells) {
         return estate.topology().tenants().stream()
                 .flatMap(limit -> Stream.of(
@@ -66,8 +66,8 @@ final class TopologyPreview {
                 .get(estate.resource(estate.resourceIndex(quota)).owner())
                 .name();
         return lostCells.contains(owner)
-                ? List.of("The quota " + quota + " belongs to " + owner + ". Without that cell, the tenant is refused"
-                        + " until you remove its " + field + " from the topology.")
+                ? List.of("The quota " + quota + " belongs to " + owner + ". Once that cell is fenced,"
+                        + " give it to another with 'tollgate cell move'.")
                 : List.of();
     }
 
@@ -161,9 +161,7 @@ final class TopologyPreview {
     }
 
     private String arrival(Site site, Cell cell) {
-        return site.name() + " joins the cell " + cell.name() + " for good, and can be retired but never removed. "
-                + (fencedCells.contains(cell.name())
-                        ? "That cell is fenced, so the site could never be used: give it the region of another."
-                        : "It is used once its agent runs: see 'up --extend' or 'configure'.");
+        return site.name() + " joins the cell " + cell.name() + ", and can be retired but never removed. "
+                + "It is used once its agent runs: see 'up --extend' or 'configure'.";
     }
 }

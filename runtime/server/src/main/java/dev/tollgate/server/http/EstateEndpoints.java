@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reading the estate's capacity, history and topology, and changing it. */
 final class EstateEndpoints {
     /** A large topology takes seconds and much memory to read, so they take turns, away from the event loops. */
-    private static final Executor PARSER =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("topology-parser", true));
+    static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("topology-parser", true));
 
     private final Cluster cluster;
 
@@ -46,6 +46,22 @@ final class EstateEndpoints {
     }
 
     private void events(Exchange exchange) {
+        withCell(exchange, exchange.text("cell"), () -> readEvents(exchange));
+    }
+
+    /** A name that this node has not heard of may be a new cell's. */
+    private void withCell(Exchange exchange, @Nullable String name, Runnable serve) {
+        if (name == null || cluster.estate().cellIndex(name) != Estate.NONE) {
+            serve.run();
+        } else {
+            var unused = cluster.refresh().thenRun(serve).exceptionally(fault -> {
+                exchange.respond(Front.failure(fault.getCause() == null ? fault : fault.getCause()));
+                return null;
+            });
+        }
+    }
+
+    private void readEvents(Exchange exchange) {
         String named = exchange.text("cell");
         int cell = named == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(named);
         long limit = exchange.count("limit", Limits.DEFAULT_PAGE_EVENTS);
@@ -87,7 +103,7 @@ final class EstateEndpoints {
             return CompletableFuture.completedFuture(Response.of(before));
         }
         ClusterConfig charter = synced.charter();
-        if (charter.amend(edited).topology().equals(charter.topology())) {
+        if (new Amendment(charter, synced.fencedCells()).edit(edited).topology().equals(charter.topology())) {
             return CompletableFuture.completedFuture(Response.of(synced));
         }
         if (base >= 0 && base != charter.version()) {
@@ -113,9 +129,12 @@ final class EstateEndpoints {
 
     private void fence(Exchange exchange) {
         exchange.checkNoBody();
-        String name =
-                cluster.estate().cells().get(cellIndex(exchange.variable())).name();
-        exchange.respondWith(cluster.askFirstCell(new Request.Fence(name), name, exchange.deadline()), Response::of);
+        withCell(exchange, exchange.variable(), () -> {
+            String name =
+                    cluster.estate().cells().get(cellIndex(exchange.variable())).name();
+            exchange.respondWith(
+                    cluster.askFirstCell(new Request.Fence(name), name, exchange.deadline()), Response::of);
+        });
     }
 
     private int cellIndex(@Nullable String name) {

@@ -43,6 +43,7 @@ public final class Front {
         this.metrics = metrics;
         endpoints.addAll(new QueryEndpoints(cluster, metrics).endpoints());
         endpoints.addAll(new EstateEndpoints(cluster).endpoints());
+        endpoints.addAll(new CellEndpoints(cluster).endpoints());
         endpoints.addAll(new NodeEndpoints(config, cluster, replica, metrics).endpoints());
         metrics.gauge("http_connections", "Open connections from clients", connections::get);
     }

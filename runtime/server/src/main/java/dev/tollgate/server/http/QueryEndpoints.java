@@ -148,9 +148,9 @@ final class QueryEndpoints {
     }
 
     private void quote(Exchange exchange) {
-        String nearbySite =
-                cluster.estate().cells().get(cluster.nearestCell()).sites().get(0);
-        Query query = query(exchange.body(), exchange.caller().ownId("quote@" + nearbySite));
+        Query query = query(
+                exchange.body(),
+                exchange.caller().ownId("quote" + cluster.estate().suffixOf(cluster.nearestCell())));
         Request request = new Request.Quote(exchange.caller().claim(query));
         askHome(queryRoom, query.id(), request, exchange.deadline(), exchange::respond);
     }

@@ -42,9 +42,9 @@ final class CellRoute {
     static final long KEEP_IN_TOUCH_MS = 10_000;
 
     final Throttle throttle = new Throttle();
+    final String cellName;
 
     private final int cell;
-    private final String cellName;
     private final Replicas replicas;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();

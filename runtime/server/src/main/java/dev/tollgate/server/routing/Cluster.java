@@ -3,13 +3,15 @@ package dev.tollgate.server.routing;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.CellReport;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Amendment;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.model.QueryId;
 import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.NodeConfig;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,16 +20,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The whole cluster as one node sees it: which cell to ask, by the latest charter that it has learnt. */
 public final class Cluster {
-    private static final long VIEW_TIMEOUT_MS = 1000;
+    public static final long VIEW_TIMEOUT_MS = 1000;
+    /** About the time in which a version reaches every cell. */
+    public static final long ASK_AGAIN_MS = 200;
+
     private static final long FENCE_CHECK_EVERY_MS = 2000;
     private static final Answer SITE_UNCHECKED = new Answer.Unavailable(
             "The ID names a site that this node does not know, and the topology cannot be read.");
 
     private final Switchboard switchboard;
     private final String site;
+    private final @Nullable String ownCell;
     private final AtomicLong fenceCheckDueMs = new AtomicLong();
     private final Set<String> fencedCells = ConcurrentHashMap.newKeySet();
     private final SharedRound<Answer> latestCharter =
@@ -38,14 +45,27 @@ public final class Cluster {
 
     private volatile Estate estate;
 
-    public Cluster(Switchboard switchboard, ClusterConfig founding, String site) {
+    private Cluster(Switchboard switchboard, NodeConfig config) {
         this.switchboard = switchboard;
-        this.site = site;
-        estate = new Estate(founding);
+        site = config.site();
+        ownCell = config.cell();
+        estate = new Estate(config.founding());
+    }
+
+    public static Cluster of(Switchboard switchboard, NodeConfig config) {
+        Cluster cluster = new Cluster(switchboard, config);
+        switchboard.whenBehind(() -> {
+            var unused = cluster.syncNearest();
+        });
+        return cluster;
     }
 
     public Estate estate() {
         return estate;
+    }
+
+    public String site() {
+        return site;
     }
 
     public List<String> fencedCells() {
@@ -54,26 +74,77 @@ public final class Cluster {
 
     /** Asks the ID's home. A site that this node has not heard of may be new, so the charter is read before refusing. */
     public void askHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
-        if (hasHome(id)) {
-            askKnownHome(id, request, deadline, done);
-            return;
+        if (estate.knowsHomeOf(id)) {
+            askKnownHome(id, request, deadline, answer -> {
+                if (answer instanceof Answer.Misdirected) {
+                    askAfterRefresh(id, request, deadline, done);
+                } else {
+                    done.accept(answer);
+                }
+            });
+        } else {
+            askAfterRefresh(id, request, deadline, done);
         }
-        var unused = latestCharter
-                .ask()
-                .copy()
+    }
+
+    private void askAfterRefresh(String id, Request request, Deadline deadline, Consumer<Answer> done) {
+        var unused = refresh()
                 .completeOnTimeout(SITE_UNCHECKED, deadline.giveUpAtMs() - Monotonic.millis(), TimeUnit.MILLISECONDS)
                 .thenAccept(refreshed -> {
-                    if (hasHome(id) || refreshed instanceof Answer.Synced) {
-                        askKnownHome(id, request, deadline, done);
+                    if (estate.knowsHomeOf(id) || refreshed instanceof Answer.Synced) {
+                        askKnownHome(id, request, deadline, answer -> {
+                            if (!(answer instanceof Answer.Misdirected wrong)) {
+                                done.accept(answer);
+                            } else if (deadline.remainingMs() < ASK_AGAIN_MS) {
+                                done.accept(new Answer.Unavailable(wrong.why()));
+                            } else {
+                                CompletableFuture.delayedExecutor(ASK_AGAIN_MS, TimeUnit.MILLISECONDS)
+                                        .execute(() -> askAfterRefresh(id, request, deadline, done));
+                            }
+                        });
                     } else {
                         done.accept(SITE_UNCHECKED);
                     }
                 });
     }
 
-    private boolean hasHome(String id) {
-        String named = QueryId.siteOf(id);
-        return named == null || estate.siteIndex(named) != Estate.NONE;
+    /** The nearest cell goes first, since it can tell that the first one is fenced. Gives the first one's answer. */
+    public CompletableFuture<Answer> refresh() {
+        return syncNearest().thenCompose(nearest -> latestCharter());
+    }
+
+    /** The first cell to answer of the site's owner, this node's own, and the rest. {@link Estate#NONE} if none does. */
+    public CompletableFuture<Integer> livingHome(int site, Deadline deadline) {
+        IntStream preferred =
+                IntStream.of(estate.cellOfSite(site), nearestCell()).filter(cell -> !fenced(cell));
+        return firstToAnswer(
+                IntStream.concat(preferred, standingCells()).distinct().iterator(), deadline);
+    }
+
+    private CompletableFuture<Integer> firstToAnswer(PrimitiveIterator.OfInt cells, Deadline deadline) {
+        if (!cells.hasNext() || deadline.passed()) {
+            return CompletableFuture.completedFuture(Estate.NONE);
+        }
+        int cell = cells.nextInt();
+        return ask(cell, new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS))
+                .thenCompose(answer -> answer instanceof Answer.Synced && !fenced(cell)
+                        ? CompletableFuture.completedFuture(cell)
+                        : firstToAnswer(cells, deadline));
+    }
+
+    /** The names of the cells, but for the fenced ones and {@code except}, that do not say that they have the version. */
+    public CompletableFuture<List<String>> lacking(long version, String except) {
+        List<CompletableFuture<List<String>>> asked = standingCells()
+                .filter(cell -> !nameOf(cell).equals(except))
+                .mapToObj(cell -> ask(cell, new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS))
+                        .thenApply(answer -> answer instanceof Answer.Synced synced
+                                        && synced.charter().version() == version
+                                ? List.<String>of()
+                                : List.of(nameOf(cell))))
+                .toList();
+        return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+                .thenApply(all ->
+                        asked.stream().flatMap(one -> one.join().stream()).toList());
     }
 
     private void askKnownHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
@@ -92,7 +163,7 @@ public final class Cluster {
     }
 
     private Answer gone(int cell) {
-        return new Answer.Gone("The cell " + nameOf(cell) + " is fenced. Use IDs whose @SITE is in another cell.");
+        return new Answer.Gone("The cell " + nameOf(cell) + " is fenced. Use a new ID, ending as GET /v1/home says.");
     }
 
     public CompletableFuture<Answer> ask(int cell, Request request, Deadline deadline) {
@@ -174,10 +245,10 @@ public final class Cluster {
         }
     }
 
-    /** The cell of this node's site, or the first that stands if the site is new or its cell is fenced. */
+    /** A replica's own cell, or that of an agent's site. The first that stands if the site is new or that cell is fenced. */
     public int nearestCell() {
         int index = estate.siteIndex(site);
-        int own = index == Estate.NONE ? 0 : estate.cellOfSite(index);
+        int own = ownCell != null ? estate.cellIndex(ownCell) : index == Estate.NONE ? 0 : estate.cellOfSite(index);
         return fenced(own) ? standingCells().findFirst().orElse(own) : own;
     }
 
@@ -204,17 +275,25 @@ public final class Cluster {
     private void learn(int cell, Answer answer) {
         if (answer instanceof Answer.Synced synced) {
             fencedCells.addAll(synced.fencedCells());
-            adopt(synced.charter());
+            adopt(cell, synced.charter());
         } else if (answer instanceof Answer.Reported reported) {
-            reported.report().fencedCells().forEach(fenced -> fencedCells.add(nameOf(fenced)));
+            reported.report().fencedCells().stream()
+                    .filter(fenced -> fenced < estate.cellCount())
+                    .forEach(fenced -> fencedCells.add(nameOf(fenced)));
         } else if (answer instanceof Answer.Gone) {
             fencedCells.add(nameOf(cell));
         }
     }
 
-    private synchronized void adopt(ClusterConfig charter) {
-        if (charter.version() > estate.charter().version()) {
-            estate = new Estate(charter);
+    /** The last versions of a fenced cell may have been lost with it, so its successor's word replaces them. */
+    private synchronized void adopt(int from, ClusterConfig config) {
+        long known = estate.charter().version();
+        boolean replaces = config.version() < known
+                && fenced(Amendment.authorOf(known))
+                && nameOf(from).equals(amendingCell());
+        if (replaces || (config.version() > known && !fenced(from))) {
+            switchboard.useCells(config.cells());
+            estate = new Estate(config);
         }
     }
 
@@ -227,6 +306,6 @@ public final class Cluster {
     }
 
     private String nameOf(int cell) {
-        return estate.cells().get(cell).name();
+        return switchboard.nameOf(cell);
     }
 }

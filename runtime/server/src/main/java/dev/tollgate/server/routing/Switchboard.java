@@ -16,10 +16,10 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,13 +32,14 @@ public final class Switchboard implements Agent.Network {
     private final EventLoops loops;
     private final NodeConfig config;
     private final Mesh<Envelope> mesh;
-    private final List<CellRoute> routes = new ArrayList<>();
+    private final List<CellRoute> routes = new CopyOnWriteArrayList<>();
 
     private final ReportedLevels levels = new ReportedLevels();
 
     private final WitnessCall witnessCall = new WitnessCall();
 
     private volatile Peers peers;
+    private volatile Runnable behind = () -> {};
     private volatile @Nullable ReplicaDesk desk;
     private volatile Consumer<Message> agent = message -> {};
 
@@ -47,9 +48,32 @@ public final class Switchboard implements Agent.Network {
         this.config = config;
         peers = new Peers(config);
         mesh = new Mesh<>(loops, tls, Envelope.class, (envelope, from) -> receive(envelope, from::send));
-        for (Cell cell : config.founding().cells()) {
-            routes.add(new CellRoute(routes.size(), cell.name(), likelyLeader(cell), new ReplicasOf(cell.name())));
+        useCells(config.founding().cells());
+    }
+
+    /** Cells are only added, unless the version that added one was lost with its author. */
+    synchronized void useCells(List<Cell> cells) {
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (index == routes.size()) {
+                routes.add(route(index, cell));
+            } else if (!routes.get(index).cellName.equals(cell.name())) {
+                routes.set(index, route(index, cell)).abandon();
+            }
         }
+    }
+
+    String nameOf(int cell) {
+        return routes.get(cell).cellName;
+    }
+
+    private CellRoute route(int index, Cell cell) {
+        return new CellRoute(index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()));
+    }
+
+    /** Called when the leader in this process writes to a cell that the node has not heard of. */
+    void whenBehind(Runnable catchUp) {
+        behind = catchUp;
     }
 
     public void start() throws IOException {
@@ -105,7 +129,11 @@ public final class Switchboard implements Agent.Network {
     }
 
     public void sendToCell(int cell, Message.Gossip news) {
-        routes.get(cell).tell(news);
+        if (cell < routes.size()) {
+            routes.get(cell).tell(news);
+        } else {
+            behind.run();
+        }
     }
 
     public void sendToSite(String site, Message.Probe probe) {

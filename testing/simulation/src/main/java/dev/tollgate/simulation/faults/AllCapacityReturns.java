@@ -48,10 +48,13 @@ final class AllCapacityReturns {
                     && !isLost(estate, resource.from())
                     && !isLost(estate, resource.to())) {
                 ReplicaGroup home = dice.pick(running);
-                String origin = estate.cells().get(home.cell()).sites().get(0);
                 take(
                         home,
-                        wholeOf(resource, estate, "whole" + estate.charter().version() + "." + index + "@" + origin));
+                        wholeOf(
+                                resource,
+                                estate,
+                                "whole" + estate.charter().version() + "." + index + "." + scheduler.now()
+                                        + estate.suffixOf(home.cell())));
             }
         }
         long deadline = scheduler.now() + TO_DECIDE;

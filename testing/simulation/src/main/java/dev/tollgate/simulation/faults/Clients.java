@@ -8,15 +8,18 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Clients that submit, read, renew, replace, complete and cancel, and some that reuse an ID or walk away from a lease. */
 final class Clients {
+    private static final String EARLY = "early";
+
     private final World world;
     private final Dice dice;
     private final Calls calls;
     private final RandomQueries queries;
-    private int count;
+    private final List<Query> sent = new ArrayList<>();
 
     Clients(World world, Dice dice, Calls calls) {
         this.world = world;
@@ -28,8 +31,12 @@ final class Clients {
     /** Starts one query, from a client that knows this version of the estate. */
     void arrive(Estate estate) {
         int site = dice.below(estate.siteCount());
-        String id = "q" + count++ + (dice.chance(0.8) ? "@" + estate.site(site).name() : "");
+        int anyHome = estate.hasLevel(FeatureLevel.ONE) && dice.chance(0.2)
+                ? dice.below(estate.cellCount())
+                : estate.homeOfSite(site);
+        String id = "q" + sent.size() + (dice.chance(0.8) ? estate.suffix(site, anyHome) : "");
         Client client = new Client(site, estate.homeOf(id), queries.next(id, estate));
+        sent.add(client.query);
         client.submit();
         if (dice.chance(0.15)) {
             Query again = dice.chance(0.5) ? client.query : queries.next(id, estate);
@@ -47,6 +54,32 @@ final class Clients {
         while (dice.chance(0.4)) {
             Request request = dice.chance(0.6) ? new Request.Get(id) : meddling(client.query);
             world.scheduler().after(dice.span(0.001, 6), () -> client.sendOnce(request));
+        }
+    }
+
+    /** Sends one query from the newest site, through a node whose version may never reach the other cells. */
+    void arriveEarly(Estate estate) {
+        String id =
+                EARLY + sent.size() + "@" + estate.site(estate.siteCount() - 1).name();
+        sent.add(queries.next(id, estate));
+        sendOnce(sent.get(sent.size() - 1), estate);
+    }
+
+    /** Sends the early queries and about that share of the others again, through a node that has this version. */
+    void resend(double share, Estate estate) {
+        sent.stream()
+                .filter(query -> estate.knowsHomeOf(query.id()) && (query.id().startsWith(EARLY) || dice.chance(share)))
+                .forEach(query -> sendOnce(query, estate));
+    }
+
+    private void sendOnce(Query query, Estate estate) {
+        int home = estate.homeOf(query.id());
+        if (home < world.groups().size()) {
+            world.ask(
+                    world.group(home).siteOf(0),
+                    home,
+                    new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS),
+                    answer -> {});
         }
     }
 

@@ -31,6 +31,11 @@ final class Dice {
         return least * StrictMath.pow(most / least, random.nextDouble());
     }
 
+    /** An end of the range, or anything between them down to the tiniest doubles. */
+    double extreme(double least, double most) {
+        return Math.max(least, pick(List.of(least, most, scale(1e-308, 1), scale(most * 1e-12, most))));
+    }
+
     /** A time in microseconds, spread like {@link #scale}. */
     long span(double leastS, double mostS) {
         return Scheduler.micros(scale(leastS, mostS));

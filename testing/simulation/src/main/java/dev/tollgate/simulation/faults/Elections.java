@@ -38,6 +38,9 @@ final class Elections {
             group.restore();
         }
         group.elect(dice.pick(candidates), dice.between(0, old.uncommittedBatches()));
+        if (dice.chance(0.2)) {
+            group.leader().awaitWitnesses();
+        }
         world.scheduler().after(dice.span(0.01, 6), old::resign);
     }
 

@@ -36,7 +36,7 @@ final class EveryQueryEnds {
                 throw new Violation(this, "still open: " + calls.open().get(0));
             }
             if (scheduler.now() > calmAt + TO_DRAIN) {
-                throw new Violation(this, "a lease never ended, or a fence never took effect");
+                throw new Violation(this, "a lease never ended, or a fence or a move never took effect");
             }
             scheduler.runUntil(scheduler.now() + Scheduler.SECOND / 2);
         }
@@ -48,8 +48,10 @@ final class EveryQueryEnds {
         return world.groups().stream()
                 .filter(group -> !group.isStopped())
                 .map(ReplicaGroup::books)
-                .allMatch(books ->
-                        books.liveLeases() == 0 && stopped.stream().allMatch(lost -> hasTakenBack(books, lost.cell())));
+                .allMatch(books -> books.liveLeases() == 0
+                        && books.estate().cellCount() == world.groups().size()
+                        && Arrays.stream(books.custody().withheld()).allMatch(amount -> amount == 0)
+                        && stopped.stream().allMatch(lost -> hasTakenBack(books, lost.cell())));
     }
 
     private static boolean hasTakenBack(LedgerView books, int lost) {

@@ -46,6 +46,8 @@ final class Nemesis implements Watcher {
                 () -> elections.hold(anyGroup()),
                 this::cutOneWay,
                 this::partition,
+                () -> cutOff(anyGroup()),
+                () -> silence(anyGroup()),
                 this::killSite,
                 this::sickenSite,
                 this::jumpClocks);
@@ -124,6 +126,25 @@ final class Nemesis implements Watcher {
         network.isolate(IntStream.range(0, network.estate().siteCount())
                 .filter(site -> dice.chance(0.3))
                 .toArray());
+        later(network::heal);
+    }
+
+    /** The other leaders hear no more from the cell, though its sites still answer. */
+    void silence(ReplicaGroup group) {
+        if (scheduler.now() < endsAt) {
+            world.setMuted(group.cell(), true);
+            if (dice.chance(0.5)) {
+                // A new leader knows nothing of the silent cell but what is in the log.
+                scheduler.after(dice.span(0.01, 1), () -> world.groups().forEach(elections::hold));
+            }
+            scheduler.at(
+                    Math.min(endsAt, scheduler.now() + dice.span(2, 20)), () -> world.setMuted(group.cell(), false));
+        }
+    }
+
+    void cutOff(ReplicaGroup group) {
+        network.isolate(
+                IntStream.range(0, group.replicaCount()).map(group::siteOf).toArray());
         later(network::heal);
     }
 

@@ -2,60 +2,98 @@ package dev.tollgate.simulation.faults;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Amends the topology, and stops and fences cells. */
+/** Amends the topology, adds cells, moves sites and quotas, and stops, fences and replaces cells. */
 final class Operator {
+    private static final long LOOK_EVERY = 300 * Scheduler.MILLISECOND;
+
     private final World world;
     private final Dice dice;
     private final Calls calls;
     private final RandomEstate estates;
+    private final Consumer<Estate> announce;
+    private final Map<String, Site> acknowledged = new LinkedHashMap<>();
     private Estate known;
+    private int cellsNamed;
 
-    Operator(World world, Dice dice, Calls calls, RandomEstate estates) {
+    /** Each version is announced as soon as one cell has acknowledged it, though it may yet be lost with that cell. */
+    Operator(World world, Dice dice, Calls calls, RandomEstate estates, Consumer<Estate> announce) {
         this.world = world;
         this.dice = dice;
         this.calls = calls;
         this.estates = estates;
+        this.announce = announce;
         known = new Estate(estates.founding());
     }
 
-    /** The latest version that the operator has been told is durable, and has passed on to the clients. */
+    void start() {
+        world.scheduler().every(LOOK_EVERY, this::followUp);
+    }
+
+    /** The latest version that every cell has, so that every query that names its sites is valid. */
     Estate known() {
         return known;
+    }
+
+    void raiseFeatureLevel() {
+        change(new Request.RaiseFeatureLevel(FeatureLevel.LATEST));
     }
 
     void amend() {
         amend(estates::edit);
     }
 
-    /** Gives work back to the sites that take none. Returns whether there were any. */
+    /** Shrinks the sites that are on loan, and soon has their owner fall silent while traffic goes on. */
+    void squeeze(Nemesis nemesis, Runnable traffic) {
+        ReplicaGroup owner = dice.pick(running());
+        LedgerView books = owner.books();
+        Predicate<Site> onLoan = site -> {
+            int resource = books.estate().resourceIndex(site.name());
+            return resource != Estate.NONE
+                    && books.estate().resource(resource).owner() == owner.cell()
+                    && books.loans().outstanding(resource) > 0;
+        };
+        amend(topology -> estates.shrunk(topology, onLoan));
+        calls.plan(world.scheduler().now() + dice.span(0.1, 2), () -> {
+            nemesis.silence(owner);
+            traffic.run();
+        });
+    }
+
+    /** Gives work back to the sites that take none, and adds again those that a lost version had. Returns whether there were any. */
     boolean reopenSites() {
-        boolean any =
-                running().get(0).books().estate().topology().sites().stream().anyMatch(site -> site.millicores() == 0);
+        Map<String, Site> all = new LinkedHashMap<>(acknowledged);
+        latest().topology().sites().forEach(site -> all.put(site.name(), site));
+        boolean any = all.size() > latest().topology().sites().size()
+                || all.values().stream().anyMatch(site -> site.millicores() == 0);
         if (any) {
-            amend(RandomEstate::reopened);
+            amend(topology -> RandomEstate.reopened(all.values(), topology));
         }
         return any;
     }
 
-    private void amend(UnaryOperator<Topology> edit) {
-        ReplicaGroup first = running().get(0);
-        ClusterConfig base = first.books().estate().charter();
-        Request.Amend request = new Request.Amend(edit.apply(base.topology()), base.version());
-        calls.repeat(first.siteOf(0), first.cell(), request, answer -> {
-            if (answer instanceof Answer.Synced synced) {
-                publishOnceSpread(synced.charter());
-            }
-            return answer instanceof Answer.Synced || answer instanceof Answer.Invalid;
-        });
+    void move() {
+        List<String> sites =
+                latest().topology().sites().stream().map(Site::name).toList();
+        assign(dice.some(sites, 3), dice.chance(0.5));
     }
 
     void stopAndFenceCell() {
@@ -63,28 +101,82 @@ final class Operator {
     }
 
     /** Loses the cell that numbers the versions while its last one spreads, and asks its heir for the next. */
-    void amendThroughALoss() {
-        if (running().size() > 2 && dice.chance(0.7)) {
+    void amendThroughALoss(Nemesis nemesis) {
+        if (dice.chance(0.4)) {
+            nemesis.cutOff(running().get(0));
+        } else if (running().size() > 2 && dice.chance(0.7)) {
             LeaderProcess heir = running().get(1).leader();
             heir.setHearsMessages(false);
             world.scheduler().after(dice.span(1, 5), () -> heir.setHearsMessages(true));
         }
-        amend();
-        world.scheduler().after(dice.span(0.03, 0.6), () -> {
+        amendOrMove();
+        calls.plan(world.scheduler().now() + dice.span(0.03, 2), () -> {
             stopAndFence(running().get(0));
-            world.scheduler().after(dice.span(0.001, 0.3), () -> {
+            calls.plan(world.scheduler().now() + dice.span(0.001, 0.3), () -> {
                 if (dice.chance(0.5)) {
                     stopAndFenceCell();
                 }
-                amend();
+                amendOrMove();
             });
+        });
+    }
+
+    /** Fences a cell that is lost, and now and then gives its sites to another or to a new one. */
+    void giveUp(ReplicaGroup lost) {
+        calls.plan(world.scheduler().now() + dice.span(0.001, 3), () -> {
+            fenceStoppedCells();
+            List<String> sites = lost.books().estate().cells().get(lost.cell()).sites();
+            if (dice.chance(0.5)) {
+                calls.plan(world.scheduler().now() + dice.span(0.01, 5), () -> assign(sites, true));
+            }
+        });
+    }
+
+    List<ReplicaGroup> running() {
+        return world.groups().stream().filter(group -> !group.isStopped()).toList();
+    }
+
+    private void amendOrMove() {
+        if (dice.chance(0.75)) {
+            amend();
+        } else {
+            move();
+        }
+    }
+
+    private void amend(UnaryOperator<Topology> edit) {
+        change(new Request.Amend(edit.apply(latest().topology()), latest().version()));
+    }
+
+    private void assign(List<String> sites, boolean withQuotas) {
+        List<String> tenants = latest().topology().tenants().stream()
+                .filter(limit -> withQuotas && limit.maxCores() != null)
+                .map(TenantLimit::name)
+                .toList();
+        boolean create = dice.chance(0.4);
+        String heir = create ? "added" + cellsNamed++ : dice.pick(running()).name();
+        Topology edited = dice.chance(0.3) ? estates.edit(latest().topology()) : null;
+        change(new Request.Assign(
+                heir,
+                new Assignment(create, sites, tenants, edited, RandomQueries.LONGEST_LEASE_S),
+                latest().version()));
+    }
+
+    private void change(Request request) {
+        ReplicaGroup first = running().get(0);
+        calls.repeat(first.siteOf(0), first.cell(), request, answer -> {
+            if (answer instanceof Answer.Synced synced) {
+                synced.charter().topology().sites().forEach(site -> acknowledged.put(site.name(), site));
+                announce.accept(new Estate(synced.charter()));
+            }
+            return answer instanceof Answer.Synced || answer instanceof Answer.Invalid;
         });
     }
 
     private void stopAndFence(ReplicaGroup lost) {
         if (running().size() > 1) {
             lost.stop();
-            world.scheduler().after(dice.span(0.001, 3), this::fenceStoppedCells);
+            giveUp(lost);
         }
     }
 
@@ -93,26 +185,35 @@ final class Operator {
         ReplicaGroup asked = dice.chance(0.5) ? running().get(0) : dice.pick(running());
         for (ReplicaGroup group : world.groups()) {
             if (group.isStopped()) {
-                Request fence =
-                        new Request.Fence(known.cells().get(group.cell()).name());
-                calls.repeat(asked.siteOf(0), asked.cell(), fence, Answer.Synced.class::isInstance);
+                calls.repeat(
+                        asked.siteOf(0),
+                        asked.cell(),
+                        new Request.Fence(group.name()),
+                        Answer.Synced.class::isInstance);
             }
         }
     }
 
-    /** A version that only a lost cell had is gone with it, and queries that name its new sites are never valid. */
-    private void publishOnceSpread(ClusterConfig charter) {
-        long holders = running().stream()
-                .filter(group -> group.books().estate().charter().equals(charter))
-                .count();
-        if (holders == running().size()) {
-            known = new Estate(charter);
-        } else if (running().get(0).books().estate().charter().equals(charter)) {
-            world.scheduler().after(dice.span(0.05, 0.5), () -> publishOnceSpread(charter));
+    /** A new cell is founded, as the command allows, once every other has the version or is fenced. */
+    private void followUp() {
+        ClusterConfig latest = latest();
+        if (latest.version() == known.charter().version()
+                || running().stream()
+                        .anyMatch(group -> group.books().estate().charter().version() != latest.version())) {
+            return;
         }
+        while (world.groups().size() < latest.cells().size()) {
+            if (world.groups().stream()
+                    .anyMatch(group ->
+                            group.isStopped() && !running().get(0).books().fenced(group.cell()))) {
+                return;
+            }
+            world.addCell(latest);
+        }
+        known = new Estate(latest);
     }
 
-    private List<ReplicaGroup> running() {
-        return world.groups().stream().filter(group -> !group.isStopped()).toList();
+    private ClusterConfig latest() {
+        return running().get(0).books().estate().charter();
     }
 }

@@ -3,13 +3,16 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A small estate with tight capacities, and the edits that an operator might make to it. */
@@ -30,10 +33,11 @@ final class RandomEstate {
         this.dice = dice;
         int founded = dice.between(1, dice.chance(0.2) ? MOST_SITES : 6);
         int regions = dice.between(1, 3);
-        IntStream.range(0, founded + dice.below(3)).forEach(site -> build("s" + site, "r" + dice.below(regions)));
+        IntStream.range(0, founded + dice.below(4)).forEach(site -> build("s" + site, "r" + dice.below(regions)));
         Topology first = new Topology(sites.subList(0, founded), linksAmong(sites.subList(0, founded)), limits());
         int cells = dice.chance(0.3) ? founded : dice.between(1, founded);
-        founding = ClusterConfig.found(first, CellLayout.of(first, cells, dice.chance(0.2) ? 5 : 3));
+        founding = ClusterConfig.found(first, CellLayout.of(first, cells, dice.chance(0.2) ? 5 : 3))
+                .foundedAt(dice.chance(0.15) ? FeatureLevel.ZERO : FeatureLevel.LATEST);
     }
 
     ClusterConfig founding() {
@@ -52,6 +56,7 @@ final class RandomEstate {
         List<String> present = edited.stream().map(Site::name).toList();
         sites.stream()
                 .filter(site -> !present.contains(site.name()) && dice.chance(0.5))
+                .map(site -> new Site(site.name(), dice.pick(sites).region(), site.servers(), site.coresPerServer()))
                 .forEach(edited::add);
         List<Link> kept = linksAmong(edited).stream()
                 .filter(link -> dice.chance(0.9))
@@ -60,8 +65,18 @@ final class RandomEstate {
         return new Topology(edited, kept, dice.chance(0.5) ? limits() : current.tenants());
     }
 
-    static Topology reopened(Topology current) {
-        List<Site> open = current.sites().stream()
+    Topology shrunk(Topology current, Predicate<Site> which) {
+        List<Site> edited = current.sites().stream()
+                .map(site -> which.test(site)
+                        ? new Site(
+                                site.name(), site.region(), dice.below(site.servers() / 2 + 1), site.coresPerServer())
+                        : site)
+                .toList();
+        return new Topology(edited, current.links(), current.tenants());
+    }
+
+    static Topology reopened(Collection<Site> sites, Topology current) {
+        List<Site> open = sites.stream()
                 .map(site -> new Site(site.name(), site.region(), Math.max(1, site.servers()), site.coresPerServer()))
                 .toList();
         return new Topology(open, current.links(), current.tenants());

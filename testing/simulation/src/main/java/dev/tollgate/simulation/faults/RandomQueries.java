@@ -10,10 +10,15 @@ import java.util.stream.Stream;
 
 /** Queries of every kind, each large enough that a few of them fill a site or a link. */
 final class RandomQueries {
+    static final int LONGEST_LEASE_S = 75;
+
     private final Dice dice;
+    /** The share of numbers that are drawn from the whole of their valid range. */
+    private final double oddShare;
 
     RandomQueries(Dice dice) {
         this.dice = dice;
+        oddShare = dice.chance(0.2) ? dice.scale(0.01, 0.5) : 0;
     }
 
     Query next(String id, Estate estate) {
@@ -22,14 +27,14 @@ final class RandomQueries {
         double durationS = dice.scale(1, 20);
         return new Query(
                 id,
-                durationS,
-                dice.chance(0.6) ? 1000 : dice.scale(0.1, 10),
+                orOdd(durationS, 0.001, 31_536_000),
+                orOdd(dice.chance(0.6) ? 1000 : dice.scale(0.1, 10), 0, Query.MAX_VALUE),
                 dice.pick(RandomEstate.TENANTS),
                 Map.of(),
                 dice.pick(sites),
                 dice.chance(0.3) ? dice.scale(0.2, 8) : 0,
-                dice.chance(0.05) ? dice.scale(0.001, 0.1) : null,
-                dice.chance(0.03) ? dice.between(61, 75) : dice.between(1, 6),
+                dice.chance(0.05) ? orOdd(dice.scale(0.001, 0.1), 0, 1e15) : null,
+                dice.chance(0.03) ? dice.between(61, LONGEST_LEASE_S) : dice.between(1, 6),
                 dice.chance(0.3) ? dice.some(sites, 2) : null,
                 dice.chance(0.1),
                 Stream.generate(() -> input(hot, sites, durationS))
@@ -46,11 +51,15 @@ final class RandomQueries {
         return new Input(
                 "",
                 copies,
-                gb,
-                dice.scale(0.3, 10),
-                dice.chance(0.4) ? gb / 10 : 0,
+                orOdd(gb, 0, 1e7),
+                orOdd(dice.scale(0.3, 10), 0, 1e9),
+                orOdd(dice.chance(0.4) ? gb / 10 : 0, 0, 1e7),
                 dice.chance(0.6),
                 dice.chance(0.2) ? "join" : null,
                 dice.chance(0.15) ? allowed : null);
+    }
+
+    private double orOdd(double usual, double least, double most) {
+        return dice.chance(oddShare) ? dice.extreme(least, most) : usual;
     }
 }

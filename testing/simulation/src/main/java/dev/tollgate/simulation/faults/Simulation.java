@@ -1,6 +1,9 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.replay.world.Watcher;
@@ -57,15 +60,23 @@ public final class Simulation {
         world.found(estate.founding(), new Watchers(watchers));
         elections.start();
         nemesis.start();
-        Operator operator = new Operator(world, dice, calls, estate);
-        scheduleTraffic(operator);
+        Clients clients = new Clients(world, dice, calls);
+        Operator operator = new Operator(world, dice, calls, estate, version -> useAtOnce(clients, version));
+        operator.start();
+        scheduleTraffic(clients, operator, nemesis);
+        LostDisks lostDisks = new LostDisks(world, dice, elections, faultsEndAt);
 
         scheduler.runUntil(faultsEndAt);
         checkRecovery();
         if (operator.reopenSites()) {
             checkRecovery();
         }
+        if (dice.chance(0.15) && lostDisks.strike(operator, clients)) {
+            checkRecovery();
+        }
+        clients.resend(0.3, operator.known());
         scheduler.runUntil(scheduler.now() + Scheduler.SECOND);
+        world.groups().forEach(group -> group.running().forEach(LeaderProcess::resign));
         invariants.forEach(Invariant::checkAtRest);
         return new Result(chronicle.fingerprint(), chronicle.counts());
     }
@@ -75,8 +86,14 @@ public final class Simulation {
         new AllCapacityReturns(world, dice, calls).check();
     }
 
-    private void scheduleTraffic(Operator operator) {
-        Clients clients = new Clients(world, dice, calls);
+    /** At level zero, a site's IDs can still be decided before the site is sure to last. */
+    private void useAtOnce(Clients clients, Estate version) {
+        for (int i = 0; i < 3 && version.hasLevel(FeatureLevel.ONE) && scheduler.now() < faultsEndAt; i++) {
+            calls.plan(scheduler.now() + dice.span(0.001, 5), () -> clients.arriveEarly(version));
+        }
+    }
+
+    private void scheduleTraffic(Clients clients, Operator operator, Nemesis nemesis) {
         sometimes(dice.between(10, 60), () -> {
             for (int burst = dice.chance(0.1) ? dice.between(2, 10) : 1; burst > 0; burst--) {
                 clients.arrive(operator.known());
@@ -84,7 +101,20 @@ public final class Simulation {
         });
         sometimes(dice.chance(0.4) ? dice.between(1, 4) : 0, operator::amend);
         sometimes(dice.chance(0.1) ? dice.between(1, 2) : 0, operator::stopAndFenceCell);
-        sometimes(dice.chance(0.1) ? 1 : 0, operator::amendThroughALoss);
+        sometimes(dice.chance(0.15) ? 1 : 0, () -> operator.amendThroughALoss(nemesis));
+        sometimes(dice.chance(0.2) ? dice.between(1, 4) : 0, operator::move);
+        sometimes(
+                dice.chance(0.25) ? dice.between(1, 3) : 0,
+                () -> operator.squeeze(nemesis, () -> rush(clients, operator)));
+        sometimes(
+                estate.founding().featureLevel() < FeatureLevel.LATEST && dice.chance(0.7) ? 1 : 0,
+                operator::raiseFeatureLevel);
+    }
+
+    private void rush(Clients clients, Operator operator) {
+        for (int i = 0; i < 15 && scheduler.now() < faultsEndAt; i++) {
+            calls.plan(scheduler.now() + dice.span(0.5, 5), () -> clients.arrive(operator.known()));
+        }
     }
 
     private void sometimes(int times, Runnable action) {

@@ -11,6 +11,7 @@ public interface Invariant extends Watcher {
                 new NeverOverbooked(world),
                 new LoansAgree(world),
                 new OneConfigPerVersion(world),
+                new OldNodesCanRead(),
                 new DecisionsNeverChange(),
                 new ReadsAreFresh(world.scheduler()),
                 new AnsweredOnce(),

@@ -1,14 +1,20 @@
 package dev.tollgate.simulation.invariants;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.World;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Neither side of a loan logs a value of the other's counter that the other has not committed, or goes below zero. */
 public final class LoansAgree implements Invariant {
     private final World world;
+    private final Map<Integer, Estate> estates = new HashMap<>();
 
     LoansAgree(World world) {
         this.world = world;
@@ -24,12 +30,19 @@ public final class LoansAgree implements Invariant {
 
     @Override
     public void recorded(int cell, Event event) {
-        if (event instanceof Event.Loan loan) {
-            int owner = world.network().estate().cellIndex(loan.owner());
-            int borrower = world.network().estate().cellIndex(loan.borrower());
+        if (event instanceof Event.Amend amend) {
+            estates.put(cell, new Estate(amend.charter()));
+        } else if (event instanceof Event.Loan loan) {
+            Estate estate = requireNonNull(estates.get(cell));
+            int owner = estate.cellIndex(loan.owner());
+            int borrower = estate.cellIndex(loan.borrower());
             boolean isOwner = cell == owner;
             LedgerView other = world.group(isOwner ? borrower : owner).books();
-            int resource = other.estate().resourceIndex(loan.resource());
+            int index = estate.resourceIndex(loan.resource());
+            int resource = index < other.estate().resourceCount()
+                            && borrower < other.estate().cellCount()
+                    ? index
+                    : -1;
             if (!isOwner && loan.lent() > (resource < 0 ? 0 : other.loans().lent(resource, borrower))) {
                 throw new Violation(this, "the borrower counts on more than was lent: " + loan);
             }

@@ -2,22 +2,34 @@ package dev.tollgate.simulation.invariants;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Resource;
+import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** Promise 1: the live admissions of all cells together stay within each capacity and quota in force. */
+/**
+ * Promise 1: the live admissions of all cells together stay within each capacity and quota in force. And a leader that
+ * knows of a lower capacity admits nothing above it, though it is not in force yet.
+ */
 public final class NeverOverbooked implements Invariant {
     private record Live(int cell, double leaseS, Map<String, Long> held) {}
 
     private final World world;
-    private final Map<Integer, ClusterConfig> charters = new HashMap<>();
+    private final Map<Integer, Estate> estates = new HashMap<>();
+    private final NavigableMap<Long, Estate> versions = new TreeMap<>();
+    private final Map<LeaderProcess, Long> versionTold = new HashMap<>();
+    private final Map<String, Long> plannedUnder = new HashMap<>();
     private final Map<String, Long> capacity = new HashMap<>();
     private final Map<String, Live> live = new LinkedHashMap<>();
 
@@ -26,35 +38,71 @@ public final class NeverOverbooked implements Invariant {
     }
 
     @Override
+    public void told(LeaderProcess leader, int cell, Message.Gossip news) {
+        versionTold.put(leader, news.charterVersion());
+    }
+
+    @Override
+    public void proposed(LeaderProcess leader, Batch batch) {
+        for (Entry entry : batch.entries()) {
+            if (entry instanceof Entry.Admit admit) {
+                plannedUnder.merge(admit.query().id(), versionTold.getOrDefault(leader, 0L), Math::min);
+            }
+        }
+    }
+
+    @Override
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Amend amend) {
-            if (charters.isEmpty()) {
-                Estate founding = new Estate(amend.charter());
-                amend.charter()
-                        .resources()
-                        .forEach(name -> capacity.put(
-                                name,
-                                founding.resource(founding.resourceIndex(name)).capacity()));
+            Estate estate = new Estate(amend.charter());
+            versions.put(amend.charter().version(), estate);
+            if (estates.put(cell, estate) == null) {
+                found(estate, cell);
             }
-            charters.put(cell, amend.charter());
         } else if (event instanceof Event.Capacity changed) {
             capacity.put(changed.resource(), changed.capacity());
-            check(changed.resource());
+            check(changed.resource(), changed.capacity());
         } else if (event instanceof Event.Admit admit) {
-            Map<String, Long> held = Holdings.of(admit, requireNonNull(charters.get(cell)));
+            Map<String, Long> held =
+                    Holdings.of(admit, requireNonNull(estates.get(cell)).charter());
             live.put(admit.id(), new Live(cell, admit.query().leaseS(), held));
-            held.keySet().forEach(this::check);
+            held.forEach((resource, amount) -> {
+                long inForce = capacity.getOrDefault(resource, 0L);
+                if (amount > 0) {
+                    check(
+                            resource,
+                            Math.min(inForce, highestSince(plannedUnder.getOrDefault(admit.id(), 0L), resource)));
+                }
+            });
         } else if (event instanceof Event.Release release) {
             live.remove(release.id());
         }
     }
 
-    private void check(String resource) {
+    private void found(Estate estate, int cell) {
+        for (int index : estate.ownedBy(cell)) {
+            Resource resource = estate.resource(index);
+            if (!estate.inherited(index)) {
+                capacity.put(resource.name(), resource.capacity());
+            }
+        }
+    }
+
+    /** The owner may already have raised it again. */
+    private long highestSince(long version, String resource) {
+        return versions.tailMap(version).values().stream()
+                .filter(estate -> estate.resourceIndex(resource) != Estate.NONE)
+                .mapToLong(estate ->
+                        estate.resource(estate.resourceIndex(resource)).capacity())
+                .max()
+                .orElse(0);
+    }
+
+    private void check(String resource, long limit) {
         long reserved = live.values().stream()
                 .filter(this::mayStillRun)
                 .mapToLong(admission -> admission.held.getOrDefault(resource, 0L))
                 .sum();
-        long limit = capacity.getOrDefault(resource, 0L);
         if (reserved > limit) {
             throw new Violation(this, resource + " has " + reserved + " reserved of " + limit);
         }

@@ -4,11 +4,17 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.World;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Loans name resources by index, so all running cells must mean the same by a version and by an index. */
+/**
+ * A version names one configuration for ever, even if the cell that made it is lost. Loans name resources by index, so
+ * all running cells must also mean the same by an index.
+ */
 public final class OneConfigPerVersion implements Invariant {
     private final World world;
+    private final Map<Long, ClusterConfig> byVersion = new HashMap<>();
 
     OneConfigPerVersion(World world) {
         this.world = world;
@@ -17,7 +23,11 @@ public final class OneConfigPerVersion implements Invariant {
     @Override
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Amend amend) {
-            running().forEach(other -> compare(amend.charter(), other));
+            ClusterConfig config = amend.charter();
+            if (!byVersion.computeIfAbsent(config.version(), version -> config).equals(config)) {
+                throw new Violation(this, "version " + config.version() + " names two configurations");
+            }
+            running().forEach(other -> compare(config, other));
         }
     }
 
@@ -30,8 +40,7 @@ public final class OneConfigPerVersion implements Invariant {
 
     private void compare(ClusterConfig one, ClusterConfig other) {
         int shared = Math.min(one.resources().size(), other.resources().size());
-        if (!one.resources().subList(0, shared).equals(other.resources().subList(0, shared))
-                || (one.version() == other.version() && !one.equals(other))) {
+        if (!one.resources().subList(0, shared).equals(other.resources().subList(0, shared))) {
             throw new Violation(this, "versions " + one.version() + " and " + other.version() + " have forked");
         }
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.LedgerView;
-import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,22 +12,25 @@ import java.util.Map;
 
 /** Promise 3: only a live admission is released, and a cell's books always hold just what its live admissions do. */
 public final class ReleasedOnce implements Invariant {
-    private final Map<Integer, ClusterConfig> charters = new HashMap<>();
-    private final Map<String, Map<String, Long>> live = new HashMap<>();
+    private final Map<Integer, Estate> estates = new HashMap<>();
+    private final Map<String, Map<Integer, Long>> live = new HashMap<>();
     private final Map<Integer, long[]> reserved = new HashMap<>();
 
     @Override
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Amend amend) {
-            charters.put(cell, amend.charter());
+            estates.put(cell, new Estate(amend.charter()));
             int resources = amend.charter().resources().size();
             reserved.put(cell, Arrays.copyOf(reserved.getOrDefault(cell, new long[0]), resources));
         } else if (event instanceof Event.Admit admit) {
-            Map<String, Long> held = Holdings.of(admit, requireNonNull(charters.get(cell)));
+            Estate estate = requireNonNull(estates.get(cell));
+            Map<Integer, Long> held = new HashMap<>();
+            Holdings.of(admit, estate.charter())
+                    .forEach((name, amount) -> held.put(estate.resourceIndex(name), amount));
             live.put(admit.id(), held);
             add(cell, held, 1);
         } else if (event instanceof Event.Release release) {
-            Map<String, Long> held = live.remove(release.id());
+            Map<Integer, Long> held = live.remove(release.id());
             if (held == null) {
                 throw new Violation(this, release.id() + " was released while it held nothing");
             }
@@ -45,9 +48,8 @@ public final class ReleasedOnce implements Invariant {
         }
     }
 
-    private void add(int cell, Map<String, Long> held, int sign) {
+    private void add(int cell, Map<Integer, Long> held, int sign) {
         long[] totals = requireNonNull(reserved.get(cell));
-        ClusterConfig charter = requireNonNull(charters.get(cell));
-        held.forEach((name, amount) -> totals[charter.resources().indexOf(name)] += sign * amount);
+        held.forEach((resource, amount) -> totals[resource] += sign * amount);
     }
 }

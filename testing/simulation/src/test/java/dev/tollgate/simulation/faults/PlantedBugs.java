@@ -8,6 +8,7 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -70,6 +71,50 @@ final class PlantedBugs {
         };
     }
 
+    static Tampering inStatus(UnaryOperator<Message.Status> bug) {
+        return new Tampering() {
+            @Override
+            public Message.Gossip said(Message.Gossip news) {
+                return new Message.Gossip(
+                        news.cell(),
+                        news.epoch(),
+                        news.stamp(),
+                        news.charterVersion(),
+                        news.charter(),
+                        news.fencedCells(),
+                        news.asOwner(),
+                        news.asBorrower(),
+                        news.prices(),
+                        bug.apply(news.status()));
+            }
+        };
+    }
+
+    /** The second cell's first version gets the number that follows the founding one. */
+    static Tampering reusingVersions() {
+        return inEntries(entry -> {
+            if (entry instanceof Entry.Amend amend && amend.charter().version() == 1_000_001) {
+                ClusterConfig next = amend.charter();
+                return new Entry.Amend(new ClusterConfig(
+                        2, next.topology(), next.cells(), next.resources(), next.featureLevel(), next.ownership()));
+            }
+            return entry;
+        });
+    }
+
+    /** The owner never says that a resource is over its lowered capacity. */
+    static Tampering hidingWhatDrains() {
+        return new Tampering() {
+            @Override
+            public Message.Gossip said(Message.Gossip news) {
+                if (news.asOwner().draining() != null) {
+                    Arrays.fill(news.asOwner().draining(), Integer.MAX_VALUE);
+                }
+                return news;
+            }
+        };
+    }
+
     /** Drops the tenants from every second amendment that is logged. */
     static Tampering forkingAmendments() {
         int[] seen = {0};
@@ -79,7 +124,12 @@ final class PlantedBugs {
                 Topology other = new Topology(
                         charter.topology().sites(), charter.topology().links());
                 return new Entry.Amend(new ClusterConfig(
-                        charter.version(), other, charter.cells(), charter.resources(), charter.featureLevel()));
+                        charter.version(),
+                        other,
+                        charter.cells(),
+                        charter.resources(),
+                        charter.featureLevel(),
+                        charter.ownership()));
             }
             return entry;
         });

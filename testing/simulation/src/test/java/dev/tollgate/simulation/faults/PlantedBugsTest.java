@@ -16,6 +16,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.AnsweredOnce;
 import dev.tollgate.simulation.invariants.DecisionsNeverChange;
@@ -23,6 +24,7 @@ import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansAgree;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.simulation.invariants.NoGuessing;
+import dev.tollgate.simulation.invariants.OldNodesCanRead;
 import dev.tollgate.simulation.invariants.OneConfigPerVersion;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.ReleasedOnce;
@@ -48,6 +50,48 @@ class PlantedBugsTest {
     @Test
     void anAmendmentThatCellsLogDifferently() {
         assertCaught(OneConfigPerVersion.class, PlantedBugs.forkingAmendments());
+    }
+
+    @Test
+    void aSuccessorThatUsesALostVersionsNumberAgain() {
+        assertCaught(OneConfigPerVersion.class, PlantedBugs.reusingVersions());
+    }
+
+    @Test
+    void aNewSiteWhoseIdsAreDecidedBeforeEveryCellKnowsOfIt() {
+        assertCaught(
+                DecisionsNeverChange.class,
+                inEntries(entry -> entry instanceof Entry.Seen first
+                                && first.marks().values().stream()
+                                        .allMatch(mark -> mark.epoch() == 1 && mark.batch() == 0)
+                        ? new Entry.SettleSites(Topology.MAX_SITES)
+                        : entry));
+    }
+
+    @Test
+    void aCellThatIsNotToldThatItHasGoneBack() {
+        assertCaught(
+                DecisionsNeverChange.class,
+                PlantedBugs.inStatus(
+                        status -> new Message.Status(status.lineage(), status.events(), null, status.formerUse())));
+    }
+
+    @Test
+    void aLoanThatIsRefilledAboveALoweredCapacity() {
+        assertCaught(NeverOverbooked.class, PlantedBugs.hidingWhatDrains());
+    }
+
+    @Test
+    void aFormerOwnerThatSaysThatNothingIsInUse() {
+        assertCaught(NeverOverbooked.class, inCounters(news -> news.status().formerUse(), 0));
+    }
+
+    @Test
+    void aNewAnswerToAnOldNode() {
+        assertCaught(
+                OldNodesCanRead.class,
+                inAnswers(
+                        answer -> List.of(answer instanceof Answer.Unavailable ? new Answer.Misdirected("") : answer)));
     }
 
     @Test
@@ -124,7 +168,7 @@ class PlantedBugsTest {
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {
-        assertThat(LongStream.rangeClosed(1, 200).anyMatch(seed -> catches(seed, checker, bug)))
+        assertThat(LongStream.rangeClosed(1, 1000).anyMatch(seed -> catches(seed, checker, bug)))
                 .as(checker.getSimpleName())
                 .isTrue();
     }

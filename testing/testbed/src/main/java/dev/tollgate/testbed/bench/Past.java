@@ -118,7 +118,9 @@ final class Past {
                     empty.loans(),
                     empty.capacityInForce(),
                     empty.fencedAtMs(),
-                    List.of());
+                    List.of(),
+                    empty.progress(),
+                    empty.custody());
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }
     }

@@ -124,6 +124,11 @@ public final class LeaderProcess {
         }
     }
 
+    /** As after a start of all the cell's replicas. */
+    public void awaitWitnesses() {
+        leader.awaitWitnesses(world.groups().size());
+    }
+
     public void pause() {
         paused = true;
     }

@@ -31,6 +31,7 @@ public final class ReplicaGroup {
     private long epoch;
     private LeaderProcess leader;
     private long stoppedAt = NEVER;
+    private boolean wentBack;
     private final List<Long> clockJumps = new ArrayList<>();
 
     ReplicaGroup(World world, ClusterConfig charter, int cell) {
@@ -40,7 +41,7 @@ public final class ReplicaGroup {
         replicaSites = charter.cells().get(cell).replicaSites().stream()
                 .mapToInt(world.network().estate()::siteIndex)
                 .toArray();
-        history = new StampedHistory(event -> world.watcher().recorded(cell, event));
+        history = new StampedHistory(event -> watcher().recorded(cell, event));
         ledger = new Ledger(Snapshot.founding(charter, cell), history);
         books = ledger.books();
         leader = open(0);
@@ -48,6 +49,10 @@ public final class ReplicaGroup {
 
     public int cell() {
         return cell;
+    }
+
+    public String name() {
+        return name;
     }
 
     public int replicaCount() {
@@ -105,6 +110,28 @@ public final class ReplicaGroup {
         stoppedAt = world.scheduler().now();
     }
 
+    public Snapshot backup() {
+        return ledger.snapshot();
+    }
+
+    /**
+     * Loses every disk, and starts again from the backup. The cell counts as stopped: its history ends here, and
+     * watchers see only what it says from now on.
+     */
+    public void goBackTo(Snapshot backup) {
+        stop();
+        wentBack = true;
+        history.forgetAfter(backup.lastSeq());
+        ledger = new Ledger(backup, history);
+        epoch = Math.max(0, backup.epoch());
+        leader = open(0);
+        leader.awaitWitnesses();
+    }
+
+    private Watcher watcher() {
+        return wentBack ? new Watcher() {} : world.watcher();
+    }
+
     public boolean isStopped() {
         return stoppedAt != NEVER;
     }
@@ -146,7 +173,7 @@ public final class ReplicaGroup {
         Applied applied = ledger.apply(world.tampering().logged(batch));
         if (applied != null) {
             books = applied.books();
-            world.watcher().committed(cell, applied);
+            watcher().committed(cell, applied);
         }
         return applied;
     }

@@ -43,6 +43,7 @@ final class StaleFigures {
                         news.fencedCells(),
                         offer.withUsedByOthers(old.asOwner().usedByOthers()),
                         news.asBorrower(),
-                        old.prices());
+                        old.prices(),
+                        news.status());
     }
 }

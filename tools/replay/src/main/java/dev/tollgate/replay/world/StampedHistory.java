@@ -4,6 +4,7 @@ import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
 import dev.tollgate.model.Event;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +43,22 @@ final class StampedHistory implements History {
 
     @Nullable
     Decided findAsOf(String id, long seq) {
-        Version version = latest.get(id);
+        Version version = asOf(latest.get(id), seq);
+        return version == null ? null : version.decided;
+    }
+
+    void forgetAfter(long seq) {
+        for (String id : List.copyOf(latest.keySet())) {
+            latest.compute(id, (same, version) -> asOf(version, seq));
+        }
+    }
+
+    private static @Nullable Version asOf(@Nullable Version latest, long seq) {
+        Version version = latest;
         while (version != null && version.seq > seq) {
             version = version.earlier;
         }
-        return version == null ? null : version.decided;
+        return version;
     }
 
     void forget(String id) {

@@ -11,6 +11,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.placement.Policy;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class World {
     private final List<ReplicaGroup> groups = new ArrayList<>();
     private final Map<String, LeaderProcess> byNode = new HashMap<>();
     private final long[] healthyMillicores;
+    private final BitSet muted = new BitSet();
     private Watcher watcher = new Watcher() {};
     private Tampering tampering = Tampering.NONE;
     private Function<ReplicaGroup, LeaderProcess> addressing = ReplicaGroup::leader;
@@ -54,6 +56,11 @@ public final class World {
         }
     }
 
+    /** Starts the next cell, from the version that added it or a later one. */
+    public void addCell(ClusterConfig config) {
+        groups.add(new ReplicaGroup(this, config, groups.size()));
+    }
+
     public Scheduler scheduler() {
         return scheduler;
     }
@@ -78,6 +85,11 @@ public final class World {
     /** Holds up the whole of the news between cells, and so the loans too. */
     public void setNewsLateness(long micros) {
         newsLateness = micros;
+    }
+
+    /** While it is, the cell's gossip is lost. */
+    public void setMuted(int cell, boolean isMuted) {
+        muted.set(cell, isMuted);
     }
 
     public void setTampering(Tampering tampering) {
@@ -109,6 +121,9 @@ public final class World {
 
     /** Carries a request from a site to a cell's leader, and the answer back. */
     public void ask(int from, int cell, Request request, Consumer<Answer> reply) {
+        if (cell >= groups.size()) {
+            return;
+        }
         LeaderProcess leader = addressing.apply(groups.get(cell));
         int site = leader.site();
         network.send(
@@ -138,6 +153,9 @@ public final class World {
     }
 
     void sendNews(int from, int cell, Message.Gossip news) {
+        if (cell >= groups.size() || muted.get(news.cell())) {
+            return;
+        }
         LeaderProcess leader = addressing.apply(groups.get(cell));
         Message.Gossip sent = staleFigures.applyTo(news, cell, scheduler.now());
         network.sendLate(from, leader.site(), newsLateness, () -> deliver(leader.node(), sent));

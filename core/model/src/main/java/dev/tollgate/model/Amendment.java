@@ -1,0 +1,232 @@
+package dev.tollgate.model;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Works out the next version of a {@link ClusterConfig}. Nothing new is given to a fenced cell. */
+public final class Amendment {
+    /**
+     * Each cell numbers its versions in a range of its own. A lost cell may have made versions that no other has heard
+     * of, and its successor must not use their numbers again.
+     */
+    private static final long VERSIONS_PER_CELL = 1_000_000;
+
+    private final ClusterConfig base;
+    private final Collection<String> fencedCells;
+    private final List<Integer> standing;
+    private final List<Cell> cells;
+    private final List<String> resources;
+    private final Map<String, Integer> quotaOwners;
+    private final Map<String, Integer> homes;
+    private final List<Ownership.Move> moves;
+    private Topology topology;
+
+    public Amendment(ClusterConfig base, Collection<String> fencedCells) {
+        this.base = base;
+        this.fencedCells = fencedCells;
+        topology = base.topology();
+        cells = new ArrayList<>(base.cells());
+        resources = new ArrayList<>(base.resources());
+        quotaOwners = new HashMap<>(base.owners().quotaOwners());
+        homes = new HashMap<>(base.owners().homes());
+        moves = new ArrayList<>(base.owners().moves());
+        standing = IntStream.range(0, cells.size())
+                .filter(cell -> !fenced(cell))
+                .boxed()
+                .toList();
+        if (standing.isEmpty()) {
+            throw new InvalidInputException("", "Every cell is fenced.");
+        }
+    }
+
+    /** The index of the cell that made the version. */
+    public static int authorOf(long version) {
+        return (int) (version / VERSIONS_PER_CELL);
+    }
+
+    public ClusterConfig raise(int featureLevel) {
+        return build(featureLevel);
+    }
+
+    /** Sites keep their order and their cell, and a new one joins the nearest cell that is not fenced. */
+    public ClusterConfig edit(Topology edited) {
+        takeUp(edited);
+        placeNewSites();
+        listNewResources();
+        return build(base.featureLevel());
+    }
+
+    /** Returns the base itself if the cell owns all that already. */
+    public ClusterConfig assign(String name, Assignment assignment) {
+        requireLevelOne("Cells, sites and quotas cannot move");
+        takeUp(requireNonNullElse(assignment.topology(), topology));
+        int heir = findOrAdd(name, assignment);
+        assignment.sites().forEach(site -> giveSite(site, heir));
+        placeNewSites();
+        assignment.tenants().forEach(tenant -> giveQuotas(tenant, heir));
+        listNewResources();
+        closeWhatMoved(requireNonNullElse(assignment.leasesEndInS(), (int) Query.MAX_LEASE_S));
+        boolean same =
+                cells.equals(base.cells()) && topology.equals(base.topology()) && resources.equals(base.resources());
+        return same ? base : build(base.featureLevel());
+    }
+
+    private void takeUp(Topology edited) {
+        Map<String, Site> unplaced = new LinkedHashMap<>();
+        edited.sites().forEach(site -> unplaced.put(site.name(), site));
+        List<Site> sites = new ArrayList<>();
+        for (Site old : topology.sites()) {
+            Site site = unplaced.remove(old.name());
+            if (site == null) {
+                throw new InvalidInputException(
+                        "sites",
+                        "leaves out '" + old.name()
+                                + "', whose IDs must keep their home. Keep it, with state: retired.");
+            }
+            sites.add(site);
+        }
+        sites.addAll(unplaced.values());
+        topology = new Topology(sites, edited.links(), edited.tenants(), edited.admissionUsd());
+    }
+
+    private void placeNewSites() {
+        List<Cell> extended = CellLayout.extend(cells, topology, fencedCells);
+        cells.clear();
+        cells.addAll(extended);
+    }
+
+    private int findOrAdd(String name, Assignment assignment) {
+        assignment.sites().stream()
+                .filter(site -> topology.sites().stream()
+                        .noneMatch(known -> known.name().equals(site)))
+                .forEach(site -> {
+                    throw Require.unknownSite("sites", site, topology.sites());
+                });
+        List<String> names = cells.stream().map(Cell::name).toList();
+        if (fencedCells.contains(name)) {
+            throw new InvalidInputException("cell", "is fenced, and its name cannot be used again. Choose another.");
+        } else if (names.contains(name)) {
+            return names.indexOf(name);
+        } else if (!assignment.create()) {
+            throw new InvalidInputException("cell", "names no cell. Use one of: " + String.join(", ", names) + ".");
+        }
+        Require.name("cell", name);
+        Set<String> lost = new HashSet<>();
+        cells.stream().filter(cell -> fencedCells.contains(cell.name())).forEach(cell -> lost.addAll(cell.sites()));
+        int replicas = cells.get(standing.get(0)).replicaSites().size();
+        cells.add(new Cell(name, List.of(), CellLayout.replicasFor(topology, assignment.sites(), lost, replicas)));
+        return cells.size() - 1;
+    }
+
+    private void giveSite(String site, int heir) {
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            List<String> sites = new ArrayList<>(cell.sites());
+            if (index == heir && !sites.contains(site)) {
+                sites.add(site);
+            } else if (index != heir && sites.remove(site)) {
+                homes.putIfAbsent(site, index);
+            }
+            cells.set(index, new Cell(cell.name(), sites, cell.replicaSites()));
+        }
+    }
+
+    private void giveQuotas(String tenant, int heir) {
+        List<String> current = quotas(topology);
+        List<String> owned = Stream.of(Resource.coreQuotaName(tenant), Resource.bandwidthQuotaName(tenant))
+                .filter(quota -> current.contains(quota) || resources.contains(quota))
+                .toList();
+        if (owned.isEmpty()) {
+            throw new InvalidInputException("tenants", "names '" + tenant + "', which has no max_cores or max_gbps.");
+        }
+        owned.forEach(quota -> quotaOwners.put(quota, heir));
+    }
+
+    private void listNewResources() {
+        Set<String> listed = new HashSet<>(resources);
+        resourceNames(topology).stream().filter(listed::add).forEach(resources::add);
+        Set<String> inForce = Set.copyOf(quotas(base.topology()));
+        quotas(topology).stream().filter(quota -> !inForce.contains(quota)).forEach(this::keepFromFencedCells);
+    }
+
+    private void keepFromFencedCells(String quota) {
+        int index = resources.lastIndexOf(quota);
+        int owner = ownership().quotaOwner(quota, index);
+        if (!fenced(owner)) {
+            return;
+        }
+        String problem = "The quota " + quota + " would belong to the fenced cell "
+                + cells.get(owner).name();
+        if (index < base.resources().size()) {
+            throw new InvalidInputException("tenants", problem + ". Move it first, with 'tollgate cell move'.");
+        }
+        requireLevelOne(problem + ", and cannot go to another");
+        quotaOwners.put(quota, standing.get(index % standing.size()));
+    }
+
+    private void closeWhatMoved(long leasesEndInS) {
+        Estate before = new Estate(base);
+        Estate after = new Estate(build(base.featureLevel()));
+        for (int index = 0; index < before.resourceCount(); index++) {
+            Resource old = before.resource(index);
+            if (old.owner() != after.resource(index).owner()) {
+                moves.add(new Ownership.Move(index, resources.size(), old.owner(), base.version(), leasesEndInS));
+                resources.add(old.name());
+            }
+        }
+    }
+
+    private void requireLevelOne(String what) {
+        if (base.featureLevel() < FeatureLevel.ONE) {
+            throw new InvalidInputException("", what + " until every replica and agent runs this release.");
+        }
+    }
+
+    private boolean fenced(int cell) {
+        return fencedCells.contains(cells.get(cell).name());
+    }
+
+    private Ownership ownership() {
+        return new Ownership(base.owners().foundingCells(), quotaOwners, homes, moves);
+    }
+
+    private ClusterConfig build(int featureLevel) {
+        long version = Math.max(base.version(), standing.get(0) * VERSIONS_PER_CELL) + 1;
+        Ownership ownership = ownership().equals(Ownership.founding(cells.size())) ? null : ownership();
+        return new ClusterConfig(version, topology, cells, resources, featureLevel, ownership);
+    }
+
+    static List<String> resourceNames(Topology topology) {
+        List<String> names = new ArrayList<>();
+        topology.sites().forEach(site -> names.add(site.name()));
+        for (Link link : topology.links()) {
+            names.add(Resource.linkName(link.a(), link.b()));
+            names.add(Resource.linkName(link.b(), link.a()));
+        }
+        names.addAll(quotas(topology));
+        return names;
+    }
+
+    private static List<String> quotas(Topology topology) {
+        List<String> names = new ArrayList<>();
+        for (TenantLimit limit : topology.tenants()) {
+            if (limit.maxCores() != null) {
+                names.add(Resource.coreQuotaName(limit.name()));
+            }
+            if (limit.maxGbps() != null) {
+                names.add(Resource.bandwidthQuotaName(limit.name()));
+            }
+        }
+        return names;
+    }
+}

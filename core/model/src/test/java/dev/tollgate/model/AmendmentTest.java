@@ -1,0 +1,118 @@
+package dev.tollgate.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Three cells, na, eu and ap, each with one site of its own name and a 1. */
+class AmendmentTest {
+    private static final int NA = 0;
+    private static final int EU = 1;
+    private static final int AP = 2;
+    private static final List<Site> SITES = Stream.of("na", "eu", "ap")
+            .map(region -> new Site(region + 1, region, 1, 8))
+            .toList();
+    private static final List<Link> LINKS = List.of(link("na1", "eu1", 80), link("eu1", "ap1", 150));
+    private static final ClusterConfig FIRST = ClusterConfig.found(new Topology(SITES, LINKS, List.of(quota("red"))));
+    private static final Topology WITH_DXB = new Topology(
+            Stream.concat(SITES.stream(), Stream.of(new Site("dxb", "eu", 1, 8)))
+                    .toList(),
+            Stream.concat(LINKS.stream(), Stream.of(link("eu1", "dxb", 10), link("ap1", "dxb", 20)))
+                    .toList(),
+            FIRST.topology().tenants());
+
+    @Test
+    void aSuccessorUsesNoNumberThatALostCellMayHave() {
+        assertThat(FIRST.amend(WITH_DXB).version()).isEqualTo(2);
+        ClusterConfig second = new Amendment(FIRST, List.of("na")).edit(WITH_DXB);
+        assertThat(second.version()).isEqualTo(1_000_001);
+        assertThat(new Amendment(second, List.of("na")).edit(WITH_DXB).version())
+                .isEqualTo(1_000_002);
+    }
+
+    @Test
+    void aNewSiteInAFencedRegionJoinsTheNearestLivingCell() {
+        assertThat(new Estate(FIRST.amend(WITH_DXB)).homeOf("q@dxb")).isEqualTo(EU);
+        assertThat(new Estate(new Amendment(FIRST, List.of("eu")).edit(WITH_DXB)).homeOf("q@dxb"))
+                .isEqualTo(AP);
+    }
+
+    @Test
+    void noNewQuotaFallsToAFencedCell() {
+        Topology edited = new Topology(
+                SITES,
+                LINKS,
+                Stream.of("red", "a", "b", "c").map(AmendmentTest::quota).toList());
+        Estate estate = new Estate(new Amendment(FIRST, List.of("ap")).edit(edited));
+        assertThat(Stream.of("a", "b", "c").map(tenant -> owner(estate, "cores:" + tenant)))
+                .doesNotContain(AP);
+        assertThatThrownBy(() -> new Amendment(FIRST.foundedAt(FeatureLevel.ZERO), List.of("ap")).edit(edited))
+                .hasMessageContaining("would belong to the fenced cell ap");
+    }
+
+    @Test
+    void aFencedCellsQuotaComesBackOnlyByAMove() {
+        assertThat(owner(new Estate(FIRST), "cores:red")).isEqualTo(EU);
+        Amendment lifted = new Amendment(FIRST.amend(new Topology(SITES, LINKS)), List.of("eu"));
+        assertThatThrownBy(() -> lifted.edit(FIRST.topology())).hasMessageContaining("tollgate cell move");
+        ClusterConfig moved =
+                new Amendment(FIRST, List.of("eu")).assign("ap", taking(false, List.of(), List.of("red")));
+        assertThat(owner(new Estate(moved), "cores:red")).isEqualTo(AP);
+    }
+
+    @Test
+    void aSiteThatMovesKeepsTheHomeOfItsIds() {
+        ClusterConfig moved = new Amendment(FIRST, List.of()).assign("na", taking(false, List.of("eu1"), List.of()));
+        Estate estate = new Estate(moved);
+        assertThat(Stream.of("eu1", "eu1>na1", "eu1>ap1").map(name -> owner(estate, name)))
+                .containsOnly(NA);
+        assertThat(estate.resource(new Estate(FIRST).resourceIndex("eu1")))
+                .matches(closed -> closed.owner() == EU && closed.capacity() == 0);
+        assertThat(estate.homeOf("q@eu1")).isEqualTo(EU);
+        assertThat(estate.homeOf("q" + estate.suffix(estate.siteIndex("eu1"), NA)))
+                .isEqualTo(NA);
+        assertThat(new Amendment(moved, List.of()).assign("na", taking(false, List.of("eu1"), List.of())))
+                .isSameAs(moved);
+    }
+
+    @Test
+    void aNewCellTakesNoIdAndNoQuotaFromTheOthers() {
+        Estate before = new Estate(FIRST);
+        Estate after = new Estate(new Amendment(FIRST, List.of())
+                .assign("me", new Assignment(true, List.of("dxb"), null, WITH_DXB, null)));
+        assertThat(after.homeOf("q@dxb")).isEqualTo(3);
+        assertThat(after.moves()).isEmpty();
+        assertThat(IntStream.range(0, 100)).allMatch(id -> after.homeOf("q" + id) == before.homeOf("q" + id));
+        assertThat(owner(after, "cores:red")).isEqualTo(EU);
+    }
+
+    @Test
+    void aRebuiltRegionNeedsANewCellAndItsOldIdsStayWithTheLostOne() {
+        Assignment rebuilt = taking(true, List.of("eu1"), List.of());
+        assertThatThrownBy(() -> new Amendment(FIRST, List.of("eu")).assign("eu", rebuilt))
+                .hasMessageContaining("is fenced");
+        Estate estate = new Estate(new Amendment(FIRST, List.of("eu")).assign("eu-2", rebuilt));
+        assertThat(List.of(estate.homeOf("q@eu1"), estate.homeOf("q@eu1:3"))).containsExactly(EU, 3);
+        assertThat(Stream.of("q@eu1:4", "q@eu1:", "q@eu1:03", "q@eu1:x")).noneMatch(estate::knowsHomeOf);
+    }
+
+    private static Assignment taking(boolean create, List<String> sites, List<String> tenants) {
+        return new Assignment(create, sites, tenants, null, null);
+    }
+
+    private static int owner(Estate estate, String resource) {
+        return estate.resource(estate.resourceIndex(resource)).owner();
+    }
+
+    private static TenantLimit quota(String tenant) {
+        return new TenantLimit(tenant, 4.0, null, null);
+    }
+
+    private static Link link(String a, String b, double rttMs) {
+        return new Link(a, b, 10, 0.02, rttMs);
+    }
+}
