@@ -133,7 +133,7 @@ final class Nemesis implements Watcher {
     void silence(ReplicaGroup group) {
         if (scheduler.now() < endsAt) {
             world.setMuted(group.cell(), true);
-            if (dice.chance(0.5)) {
+            if (dice.chance(0.7)) {
                 // A new leader knows nothing of the silent cell but what is in the log.
                 scheduler.after(dice.span(0.01, 1), () -> world.groups().forEach(elections::hold));
             }

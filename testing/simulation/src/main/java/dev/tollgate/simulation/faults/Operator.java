@@ -72,7 +72,7 @@ final class Operator {
                     && books.loans().outstanding(resource) > 0;
         };
         amend(topology -> estates.shrunk(topology, onLoan));
-        calls.plan(world.scheduler().now() + dice.span(0.1, 2), () -> {
+        calls.plan(world.scheduler().now() + dice.span(0.1, 0.8), () -> {
             nemesis.silence(owner);
             traffic.run();
         });
@@ -102,15 +102,17 @@ final class Operator {
 
     /** Loses the cell that numbers the versions while its last one spreads, and asks its heir for the next. */
     void amendThroughALoss(Nemesis nemesis) {
-        if (dice.chance(0.4)) {
+        if (dice.chance(0.3)) {
             nemesis.cutOff(running().get(0));
+        } else if (dice.chance(0.5)) {
+            nemesis.silence(running().get(0));
         } else if (running().size() > 2 && dice.chance(0.7)) {
             LeaderProcess heir = running().get(1).leader();
             heir.setHearsMessages(false);
             world.scheduler().after(dice.span(1, 5), () -> heir.setHearsMessages(true));
         }
         amendOrMove();
-        calls.plan(world.scheduler().now() + dice.span(0.03, 2), () -> {
+        calls.plan(world.scheduler().now() + dice.span(0.03, dice.chance(0.5) ? 0.6 : 10), () -> {
             stopAndFence(running().get(0));
             calls.plan(world.scheduler().now() + dice.span(0.001, 0.3), () -> {
                 if (dice.chance(0.5)) {

@@ -55,7 +55,7 @@ final class RandomEstate {
         edited.replaceAll(site -> dice.chance(0.3) ? changed(site) : site);
         List<String> present = edited.stream().map(Site::name).toList();
         sites.stream()
-                .filter(site -> !present.contains(site.name()) && dice.chance(0.5))
+                .filter(site -> !present.contains(site.name()) && dice.chance(0.7))
                 .map(site -> new Site(site.name(), dice.pick(sites).region(), site.servers(), site.coresPerServer()))
                 .forEach(edited::add);
         List<Link> kept = linksAmong(edited).stream()
@@ -69,7 +69,10 @@ final class RandomEstate {
         List<Site> edited = current.sites().stream()
                 .map(site -> which.test(site)
                         ? new Site(
-                                site.name(), site.region(), dice.below(site.servers() / 2 + 1), site.coresPerServer())
+                                site.name(),
+                                site.region(),
+                                (site.servers() + dice.below(2)) / dice.between(2, 4),
+                                site.coresPerServer())
                         : site)
                 .toList();
         return new Topology(edited, current.links(), current.tenants());

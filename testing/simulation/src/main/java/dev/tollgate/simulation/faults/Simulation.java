@@ -89,7 +89,7 @@ public final class Simulation {
     /** At level zero, a site's IDs can still be decided before the site is sure to last. */
     private void useAtOnce(Clients clients, Estate version) {
         for (int i = 0; i < 3 && version.hasLevel(FeatureLevel.ONE) && scheduler.now() < faultsEndAt; i++) {
-            calls.plan(scheduler.now() + dice.span(0.001, 5), () -> clients.arriveEarly(version));
+            calls.plan(scheduler.now() + dice.span(0.001, 2), () -> clients.arriveEarly(version));
         }
     }
 
@@ -101,19 +101,22 @@ public final class Simulation {
         });
         sometimes(dice.chance(0.4) ? dice.between(1, 4) : 0, operator::amend);
         sometimes(dice.chance(0.1) ? dice.between(1, 2) : 0, operator::stopAndFenceCell);
-        sometimes(dice.chance(0.15) ? 1 : 0, () -> operator.amendThroughALoss(nemesis));
+        sometimes(dice.chance(0.2) ? 1 : 0, () -> operator.amendThroughALoss(nemesis));
         sometimes(dice.chance(0.2) ? dice.between(1, 4) : 0, operator::move);
-        sometimes(
-                dice.chance(0.25) ? dice.between(1, 3) : 0,
-                () -> operator.squeeze(nemesis, () -> rush(clients, operator)));
+        sometimes(dice.chance(0.25) ? dice.between(1, 3) : 0, () -> {
+            rush(clients, operator, 0.01, 0.5);
+            calls.plan(
+                    scheduler.now() + Scheduler.SECOND,
+                    () -> operator.squeeze(nemesis, () -> rush(clients, operator, 0.5, 4)));
+        });
         sometimes(
                 estate.founding().featureLevel() < FeatureLevel.LATEST && dice.chance(0.7) ? 1 : 0,
                 operator::raiseFeatureLevel);
     }
 
-    private void rush(Clients clients, Operator operator) {
+    private void rush(Clients clients, Operator operator, double fromS, double toS) {
         for (int i = 0; i < 15 && scheduler.now() < faultsEndAt; i++) {
-            calls.plan(scheduler.now() + dice.span(0.5, 5), () -> clients.arrive(operator.known()));
+            calls.plan(scheduler.now() + dice.span(fromS, toS), () -> clients.arrive(operator.known()));
         }
     }
 

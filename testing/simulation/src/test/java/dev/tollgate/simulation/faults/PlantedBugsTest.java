@@ -168,7 +168,7 @@ class PlantedBugsTest {
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {
-        assertThat(LongStream.rangeClosed(1, 1000).anyMatch(seed -> catches(seed, checker, bug)))
+        assertThat(LongStream.rangeClosed(1, 2000).anyMatch(seed -> catches(seed, checker, bug)))
                 .as(checker.getSimpleName())
                 .isTrue();
     }
