@@ -17,6 +17,7 @@
     <module>runtime/transport</module>
     <module>runtime/replica</module>
     <module>runtime/server</module>
+    <module>runtime/relay</module>
     <module>runtime/worker</module>
     <module>clients/java</module>
     <module>integrations/trino</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tollgate</groupId>
-      <artifactId>tollgate-transport</artifactId>
+      <artifactId>tollgate-relay</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -1,10 +1,35 @@
 package dev.tollgate.model;
 
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What a completed query really used. It is kept for reports. */
-public record Actual(@Nullable Double gb, @Nullable Double coreS) {
+/**
+ * What a completed query really used. It is kept for reports.
+ *
+ * @param linkBytes by directed link, as the relays counted them
+ */
+public record Actual(
+        @Nullable Double gb,
+        @Nullable Double coreS,
+        @Nullable Map<String, Long> linkBytes) {
+    private static final int MOST_LINKS = 1000;
+
+    public Actual(@Nullable Double gb, @Nullable Double coreS) {
+        this(gb, coreS, null);
+    }
+
     public Actual {
+        if (linkBytes != null) {
+            Require.between("link_bytes", linkBytes.size(), 0, MOST_LINKS);
+            linkBytes.forEach((link, bytes) -> {
+                if (!link.matches("[^>]{1,100}>[^>]{1,100}") || bytes == null || bytes < 0) {
+                    throw new InvalidInputException("link_bytes", "must give each link, such as fra>ams, its bytes.");
+                }
+            });
+            linkBytes = Collections.unmodifiableMap(new TreeMap<>(linkBytes));
+        }
         if (gb != null) {
             Require.between("gb", gb, 0, 1e15);
         }

@@ -58,8 +58,11 @@ public final class ConfigFile {
             Fields.present("data_dir", config.dataDir());
             checkAddress("listen.raft", listen.raft());
         }
-        if (config.role() == Role.WORKER) {
+        if (config.role().carriesData()) {
             checkAddress("listen.bulk", listen.bulk());
+        }
+        if (config.role() == Role.RELAY) {
+            Fields.present("relay", config.relay()).urls().forEach(this::checkUrl);
         }
         NodeConfig.Security security = config.security();
         if (security != null) {
@@ -98,6 +101,15 @@ public final class ConfigFile {
         }
     }
 
+    /** A relay sends its readers' tokens there. */
+    private void checkUrl(String url) {
+        String scheme = config.security() == null ? "http://" : "https://";
+        if (!url.startsWith(scheme)) {
+            throw new InvalidInputException("relay.urls", "has '" + url + "'. Give " + scheme + "HOST:PORT.");
+        }
+        checkAddress("relay.urls", url.substring(scheme.length()));
+    }
+
     private void checkCell(String field, @Nullable String cell) {
         List<String> cells = config.founding().cells().stream().map(Cell::name).toList();
         if (!cells.contains(Fields.present(field, cell))) {
@@ -117,6 +129,7 @@ public final class ConfigFile {
 
     private static NodeConfig withPathsFrom(Path file, NodeConfig config) {
         NodeConfig.Security security = config.security();
+        NodeConfig.Relay relay = config.relay();
         return new NodeConfig(
                 config.name(),
                 config.role(),
@@ -132,7 +145,15 @@ public final class ConfigFile {
                                 beside(file, security.authority()),
                                 beside(file, security.certificate()),
                                 beside(file, security.key()),
-                                beside(file, security.tokens())));
+                                beside(file, security.tokens())),
+                relay == null
+                        ? null
+                        : new NodeConfig.Relay(
+                                relay.folders().stream()
+                                        .map(folder -> folder.givenIn(file))
+                                        .toList(),
+                                relay.urls(),
+                                relay.scale()));
     }
 
     private static String beside(Path file, String path) {

@@ -2,6 +2,7 @@ package dev.tollgate.transport;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.InvalidInputException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param founding the first charter, the same at every node. Later ones come from the log.
  * @param peers the other nodes, at the addresses by which this node reaches them
  * @param security null only if every address is on loopback
+ * @param relay set for a relay alone
  */
 public record NodeConfig(
         String name,
@@ -23,10 +25,24 @@ public record NodeConfig(
         Listen listen,
         ClusterConfig founding,
         List<Peer> peers,
-        @Nullable Security security) {
+        @Nullable Security security,
+        @Nullable Relay relay) {
+
+    public NodeConfig(
+            String name,
+            Role role,
+            String site,
+            @Nullable String cell,
+            @Nullable String dataDir,
+            Listen listen,
+            ClusterConfig founding,
+            List<Peer> peers,
+            @Nullable Security security) {
+        this(name, role, site, cell, dataDir, listen, founding, peers, security, null);
+    }
 
     public NodeConfig withPeers(List<Peer> others) {
-        return new NodeConfig(name, role, site, cell, dataDir, listen, founding, others, security);
+        return new NodeConfig(name, role, site, cell, dataDir, listen, founding, others, security, relay);
     }
 
     /** What a process does. */
@@ -36,7 +52,14 @@ public record NodeConfig(
         @JsonProperty("agent")
         AGENT,
         @JsonProperty("worker")
-        WORKER
+        WORKER,
+        @JsonProperty("relay")
+        RELAY;
+
+        /** Whether it has a {@code bulk} port, over which queries' data travels. */
+        public boolean carriesData() {
+            return this == WORKER || this == RELAY;
+        }
     }
 
     /**
@@ -45,7 +68,7 @@ public record NodeConfig(
      * @param http for clients
      * @param mesh for other nodes
      * @param raft for the other replicas of its cell
-     * @param bulk a worker's, for the streams of other workers
+     * @param bulk a worker's or relay's, for the reads of its neighbours
      */
     public record Listen(
             String http,
@@ -62,7 +85,7 @@ public record NodeConfig(
      *
      * @param raft set for the replicas of this node's own cell
      * @param meshOverLink at a neighbouring site, an address of {@code mesh} that is routed over the direct link only
-     * @param bulk from one worker to another at a neighbouring site, over the direct link
+     * @param bulk from one worker or relay to another at a neighbouring site, over the direct link
      */
     public record Peer(
             String name,
@@ -82,6 +105,24 @@ public record NodeConfig(
                 @Nullable String raft,
                 @Nullable String meshOverLink) {
             this(name, role, site, cell, mesh, raft, meshOverLink, null);
+        }
+    }
+
+    /**
+     * What a relay serves.
+     *
+     * @param urls of the nodes that it asks about leases, in turn
+     * @param scale one byte stands for this many of a reserved rate: 1, but for a testbed
+     */
+    public record Relay(List<ExposedFolder> folders, List<String> urls, double scale) {
+        public Relay {
+            Fields.noNulls("folders", folders);
+            if (Fields.noNulls("urls", urls).isEmpty()) {
+                throw new InvalidInputException("urls", "is empty. Give the URL of an agent or a replica.");
+            }
+            if (!(scale >= 1)) {
+                throw new InvalidInputException("scale", "must be at least 1. Give 1 on real links.");
+            }
         }
     }
 

@@ -28,7 +28,7 @@ public final class Peers {
     /** The replicas and agents. */
     public List<Peer> serving() {
         return byName.values().stream()
-                .filter(peer -> peer.role() != Role.WORKER)
+                .filter(peer -> !peer.role().carriesData())
                 .toList();
     }
 

@@ -4,20 +4,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's piece of one query. A worker that only passes streams on, or collects results, gets an empty one.
+ * One worker's piece of one query. A worker that only passes streams on gets an empty one.
  *
  * @param key the same at every worker of the query, and never used again
  * @param durationS no stream runs ahead of its bytes spread over this time, which is the reserved rate
  * @param runsS how long a task takes while it has all its cores
  * @param reads the inputs that this worker reads for tasks elsewhere
+ * @param results the outputs that it collects from tasks elsewhere
  */
-public record Job(String key, double durationS, double runsS, List<Stream> reads, List<Task> tasks) {
-    /** Bytes on their way. {@code ahead} names the workers that they have yet to reach, one at each site. */
-    public record Stream(int id, long bytes, List<String> ahead) {
-        Stream afterOneHop() {
-            return new Stream(id, bytes, ahead.subList(1, ahead.size()));
-        }
-    }
+public record Job(
+        String key, double durationS, double runsS, List<Stream> reads, List<Task> tasks, List<Stream> results) {
+    /** Bytes on their way, with one worker at each site from their source to their destination. */
+    public record Stream(int id, long bytes, List<Place> way) {}
+
+    /** A worker. */
+    public record Place(String site, String name) {}
 
     /** Work that holds cores. A stream is null if it crosses no link. */
     public record Task(

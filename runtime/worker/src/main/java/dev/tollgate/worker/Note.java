@@ -42,5 +42,8 @@ public sealed interface Note {
     record Worked(String job) implements Note, Progress {}
 
     /** The worker has given the job up. */
-    record Failed(String job, String why) implements Note, Progress {}
+    record Failed(String job, String why) implements Note, Progress {
+        /** What the other workers see when one gives up. */
+        public static final String BROKEN = "a stream's connection broke";
+    }
 }

@@ -1,47 +1,54 @@
 package dev.tollgate.worker;
 
+import static dev.tollgate.worker.Note.Failed.BROKEN;
+
+import dev.tollgate.relay.hop.Body;
+import dev.tollgate.relay.hop.Forwarder;
+import dev.tollgate.relay.hop.Read;
+import dev.tollgate.relay.hop.Route;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
-import io.vertx.core.net.NetSocket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A job on its worker: the streams that it sends, passes on and receives, and how far its tasks have got. */
+/** A job on its worker: the streams that it sends and receives, and how far its tasks have got. */
 final class RunningJob {
-    private static final String BROKEN = "a stream's connection broke";
-
     private record Work(Job.Task task, @Nullable Source output) {}
 
     private final Job job;
     private final Connection<Note> driver;
-    private final Streams streams;
+    private final Forwarder forwarder;
     private final long startMs = Monotonic.millis();
     private final List<Source> reads = new ArrayList<>();
     private final List<Work> works = new ArrayList<>();
     private final Map<Integer, Digest.Running> received = new HashMap<>();
-    private final List<NetSocket> sockets = new ArrayList<>();
+    private final Map<String, Source> unclaimed = new HashMap<>();
+    private final List<Body> bodies = new ArrayList<>();
     private long deadlineMs;
     private long advancedAtMs = startMs;
     private double computedS;
     private boolean worked;
     private boolean over;
 
-    RunningJob(Job job, long deadlineMs, Connection<Note> driver, Streams streams) {
+    RunningJob(Job job, long deadlineMs, Connection<Note> driver, Forwarder forwarder) {
         this.job = job;
         this.deadlineMs = deadlineMs;
         this.driver = driver;
-        this.streams = streams;
+        this.forwarder = forwarder;
     }
 
     void begin() {
         job.reads().forEach(stream -> reads.add(source(stream)));
         for (Job.Task task : job.tasks()) {
             works.add(new Work(task, task.output() == null ? null : source(task.output())));
+            if (task.input() != null) {
+                receive(task.input());
+            }
         }
+        job.results().forEach(this::receive);
     }
 
     void extend(long laterMs) {
@@ -86,34 +93,54 @@ final class RunningJob {
         }
     }
 
-    void take(Streams.Inbound inbound) {
-        sockets.add(inbound.socket());
-        if (inbound.header().stream().ahead().isEmpty()) {
-            receive(inbound);
-        } else {
-            open(inbound.header().stream(), onward -> {
-                onward.write(inbound.first());
-                inbound.socket().pipeTo(onward).onFailure(fault -> fail(BROKEN));
-            });
-        }
+    /** The stream with that path, which is given out once. */
+    @Nullable
+    Source claim(String path) {
+        return unclaimed.remove(path);
     }
 
     void stop() {
         over = true;
-        List<NetSocket> open = List.copyOf(sockets);
-        sockets.clear();
-        open.forEach(NetSocket::close);
+        List<Body> open = List.copyOf(bodies);
+        bodies.clear();
+        open.forEach(Body::close);
     }
 
-    private void receive(Streams.Inbound inbound) {
-        int stream = inbound.header().stream().id();
-        Digest.Running digest = new Digest.Running();
-        received.putIfAbsent(stream, digest);
-        digest.add(inbound.first().getBytes());
-        inbound.socket()
-                .handler(bytes -> digest.add(bytes.getBytes()))
-                .endHandler(ignored -> tell(new Note.Arrived(job.key(), stream, digest.digest())))
-                .resume();
+    private String path(Job.Stream stream) {
+        return "/" + job.key() + "/" + stream.id();
+    }
+
+    static String jobOf(String path) {
+        return path.substring(1, Math.max(1, path.lastIndexOf('/')));
+    }
+
+    private void receive(Job.Stream stream) {
+        double bytesPerS = stream.bytes() / job.durationS();
+        List<Route.Stop> stops = stream.way().stream()
+                .map(place -> new Route.Stop(place.site(), place.name(), bytesPerS))
+                .toList();
+        Read read = new Read(Route.of(path(stream), stops), path(stream), null, false);
+        forwarder.fetch(read).onFailure(fault -> fail(BROKEN)).onSuccess(content -> {
+            bodies.add(content.body());
+            if (over || !content.isData()) {
+                fail(BROKEN);
+            } else {
+                Digest.Running digest = new Digest.Running();
+                received.put(stream.id(), digest);
+                drain(stream, content.body(), digest);
+            }
+        });
+    }
+
+    private void drain(Job.Stream stream, Body body, Digest.Running digest) {
+        body.next(Integer.MAX_VALUE).onComplete(chunk -> {
+            if (chunk.failed() || chunk.result().length() == 0) {
+                tell(new Note.Arrived(job.key(), stream.id(), digest.digest()));
+            } else {
+                digest.add(chunk.result().getBytes());
+                drain(stream, body, digest);
+            }
+        });
     }
 
     private double arrived(Job.@Nullable Stream input) {
@@ -125,26 +152,11 @@ final class RunningJob {
     }
 
     private Source source(Job.Stream stream) {
-        Source source = new Source(job.key(), stream, digest -> tell(new Note.Sent(job.key(), stream.id(), digest)));
-        open(
-                stream,
-                socket -> source.connected(socket.closeHandler(ignored -> {
-                    if (!source.finished()) {
-                        fail(BROKEN);
-                    }
-                })));
+        Source source = new Source(
+                job.key(), stream, digest -> tell(new Note.Sent(job.key(), stream.id(), digest)), () -> fail(BROKEN));
+        unclaimed.put(path(stream), source);
+        bodies.add(source);
         return source;
-    }
-
-    private void open(Job.Stream stream, Consumer<NetSocket> opened) {
-        streams.open(job.key(), stream).onFailure(fault -> fail(BROKEN)).onSuccess(socket -> {
-            if (over) {
-                socket.close();
-            } else {
-                sockets.add(socket);
-                opened.accept(socket);
-            }
-        });
     }
 
     private void tell(Note progress) {

@@ -1,15 +1,18 @@
 package dev.tollgate.worker;
 
+import dev.tollgate.relay.hop.Body;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.NetSocket;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The sending end of a stream. It makes up the bytes, and sends them as they are released and the link takes them. */
-final class Source {
+/** The sending end of a stream. It makes up the bytes, and gives them out as they are released and asked for. */
+final class Source implements Body {
     private static final int CHUNK_BYTES = 16 << 10;
     /** A small stream still flows all along, so that the work at its end can keep pace. */
     private static final int FEWEST_CHUNKS = 8;
@@ -25,48 +28,71 @@ final class Source {
     private final long bytes;
     private final int offset;
     private final Consumer<Digest> sent;
+    private final Runnable broken;
     private final Digest.Running digest = new Digest.Running();
     private long released;
-    private @Nullable NetSocket socket;
+    private boolean closed;
+    private @Nullable Promise<Buffer> wanted;
 
-    Source(String job, Job.Stream stream, Consumer<Digest> sent) {
+    Source(String job, Job.Stream stream, Consumer<Digest> sent, Runnable broken) {
         this.sent = sent;
+        this.broken = broken;
         bytes = stream.bytes();
         offset = Objects.hash(job, stream.id());
     }
 
-    void connected(NetSocket opened) {
-        socket = opened;
-        opened.drainHandler(ignored -> send());
-        send();
+    long bytes() {
+        return bytes;
     }
 
     /** Lets this fraction of the stream go, counted from its start. */
     void release(double fraction) {
         released = fraction >= 1 ? bytes : (long) (bytes * fraction);
-        send();
+        give();
     }
 
-    boolean finished() {
+    @Override
+    public Future<Buffer> next(int unusedBytes) {
+        if (finished()) {
+            return Future.succeededFuture(Buffer.buffer());
+        }
+        Promise<Buffer> next = Promise.promise();
+        wanted = next;
+        give();
+        return next.future();
+    }
+
+    @Override
+    public void close() {
+        if (!closed && !finished()) {
+            closed = true;
+            broken.run();
+            give();
+        }
+    }
+
+    private boolean finished() {
         return digest.bytes() == bytes;
     }
 
-    private void send() {
+    private void give() {
+        Promise<Buffer> taker = wanted;
+        int size = (int) Math.min(CHUNK_BYTES, released - digest.bytes());
         long least = Math.max(1, Math.min(CHUNK_BYTES, bytes / FEWEST_CHUNKS));
-        while (socket != null && !finished() && !socket.writeQueueFull()) {
-            int size = (int) Math.min(CHUNK_BYTES, released - digest.bytes());
-            if (size < least && released < bytes) {
-                return;
-            }
-            int from = Math.floorMod(offset + digest.bytes(), CYCLE_BYTES);
-            byte[] chunk = Arrays.copyOfRange(NOISE, from, from + size);
-            digest.add(chunk);
-            boolean last = finished();
-            socket.write(Buffer.buffer(chunk));
-            if (last) {
-                socket.end();
-                sent.accept(digest.digest());
-            }
+        if (taker == null || (!closed && size < least && released < bytes)) {
+            return;
         }
+        wanted = null;
+        if (closed) {
+            taker.fail(new IOException("the job has stopped"));
+            return;
+        }
+        int from = Math.floorMod(offset + digest.bytes(), CYCLE_BYTES);
+        byte[] chunk = Arrays.copyOfRange(NOISE, from, from + size);
+        digest.add(chunk);
+        if (finished()) {
+            sent.accept(digest.digest());
+        }
+        taker.complete(Buffer.buffer(chunk));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.worker;
 
+import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.Connection;
@@ -22,6 +23,11 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements AutoCloseable {
     private static final long COUNTED_MS = 2000;
     private static final long TICK_MS = 100;
+    private static final int MOST_STREAMS = 20_000;
+
+    /** On loopback the emulator holds what is in flight, and the kernel would keep megabytes for each stalled stream. */
+    private static final int LOOPBACK_BUFFER_BYTES = 64 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     private final Deque<Runnable> stopSteps = new ArrayDeque<>();
@@ -59,25 +65,28 @@ public final class Worker implements AutoCloseable {
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
         Context loop = loops.next();
-        Streams streams = new Streams(loops.vertx(), tls, file);
-        Workshop workshop = new Workshop(streams);
+        Workshop workshop = new Workshop();
+        Forwarder forwarder = new Forwarder(
+                loops.vertx(),
+                tls,
+                file::get,
+                workshop,
+                new Forwarder.Limits(MOST_STREAMS, tls == null ? LOOPBACK_BUFFER_BYTES : -1));
         loops.listenOn(
-                loop,
-                Address.parse(Objects.requireNonNull(config.listen().bulk())),
-                address -> streams.listen(address, workshop::take));
+                loop, Address.parse(Objects.requireNonNull(config.listen().bulk())), forwarder::listen);
         loop.runOnContext(ignored -> loops.vertx().setPeriodic(TICK_MS, timer -> workshop.advance(millicores)));
         new Mesh<Note>(
                         loops,
                         tls,
                         Note.class,
-                        (note, from) -> loop.runOnContext(ignored -> receive(note, from, workshop)))
+                        (note, from) -> loop.runOnContext(ignored -> receive(note, from, workshop, forwarder)))
                 .listen(Address.parse(config.listen().mesh()));
         HealthPage.listen(
                 loops, Address.parse(config.listen().http()), tls, () -> calledAtMs > Monotonic.millis() - COUNTED_MS);
         LOG.info("{} listens at {}", config.name(), config.listen().mesh());
     }
 
-    private void receive(Note note, Connection<Note> from, Workshop workshop) {
+    private void receive(Note note, Connection<Note> from, Workshop workshop, Forwarder forwarder) {
         if (note instanceof Note.RollCall call) {
             calledAtMs = Monotonic.millis();
             millicores = call.millicores();
@@ -85,7 +94,7 @@ public final class Worker implements AutoCloseable {
         if (note instanceof Note.RollCall || note instanceof Note.Hello) {
             from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
         } else if (note instanceof Note.Start start) {
-            workshop.start(start.job(), start.deadlineMs(), from);
+            workshop.start(start.job(), start.deadlineMs(), from, forwarder);
         } else if (note instanceof Note.Extend extend) {
             workshop.extend(extend.job(), extend.deadlineMs());
         } else if (note instanceof Note.Stop stop) {

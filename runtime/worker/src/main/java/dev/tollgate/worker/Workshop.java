@@ -1,31 +1,34 @@
 package dev.tollgate.worker;
 
+import dev.tollgate.relay.hop.Content;
+import dev.tollgate.relay.hop.Forwarder;
+import dev.tollgate.relay.hop.Origin;
+import dev.tollgate.relay.hop.Read;
+import dev.tollgate.relay.hop.Refusal;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A worker's jobs. If they want more cores than it stands for, all of them slow down alike. */
-final class Workshop {
-    /** A stream can overtake the order that announces it. */
+final class Workshop implements Origin {
+    /** A read can overtake the order that announces its stream. */
     private static final long EARLY_STREAM_MS = 5000;
 
-    private record Early(Streams.Inbound inbound, long giveUpAtMs) {}
+    private record Early(String path, Promise<Content> answer, long giveUpAtMs) {}
 
-    private final Streams streams;
     private final Map<String, RunningJob> jobs = new HashMap<>();
     private final List<Early> early = new ArrayList<>();
 
-    Workshop(Streams streams) {
-        this.streams = streams;
-    }
-
-    void start(Job job, long deadlineMs, Connection<Note> driver) {
-        RunningJob running = new RunningJob(job, deadlineMs, driver, streams);
+    void start(Job job, long deadlineMs, Connection<Note> driver, Forwarder forwarder) {
+        RunningJob running = new RunningJob(job, deadlineMs, driver, forwarder);
         if (jobs.putIfAbsent(job.key(), running) == null && running.mayRun()) {
             running.begin();
+            early.removeIf(this::handOver);
         }
     }
 
@@ -43,27 +46,31 @@ final class Workshop {
         }
     }
 
-    void take(Streams.Inbound inbound) {
-        if (!handOver(inbound)) {
-            early.add(new Early(inbound, Monotonic.millis() + EARLY_STREAM_MS));
+    @Override
+    public Future<Content> open(Read read) {
+        Early asked = new Early(read.path(), Promise.promise(), Monotonic.millis() + EARLY_STREAM_MS);
+        if (!handOver(asked)) {
+            early.add(asked);
         }
+        return asked.answer.future();
     }
 
     void advance(long millicores) {
         jobs.values().removeIf(job -> !job.mayRun());
-        early.removeIf(stream -> handOver(stream.inbound) || gaveUp(stream));
+        early.removeIf(Workshop::gaveUp);
         long wanted =
                 jobs.values().stream().mapToLong(RunningJob::millicoresWanted).sum();
         double speed = wanted <= millicores ? 1 : (double) millicores / wanted;
         jobs.values().forEach(job -> job.advance(speed));
     }
 
-    private boolean handOver(Streams.Inbound inbound) {
-        RunningJob job = jobs.get(inbound.header().job());
-        if (job == null || !job.mayRun()) {
+    private boolean handOver(Early asked) {
+        RunningJob job = jobs.get(RunningJob.jobOf(asked.path));
+        Source source = job == null || !job.mayRun() ? null : job.claim(asked.path);
+        if (source == null) {
             return false;
         }
-        job.take(inbound);
+        asked.answer.complete(new Content(200, Map.of("Content-Length", Long.toString(source.bytes())), source));
         return true;
     }
 
@@ -71,7 +78,7 @@ final class Workshop {
         if (Monotonic.millis() < stream.giveUpAtMs) {
             return false;
         }
-        stream.inbound.socket().close();
+        stream.answer.fail(new Refusal(404, "No running job has that stream."));
         return true;
     }
 }

@@ -1,5 +1,8 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.deploy.layout.Exposure;
+import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,4 +19,15 @@ final class ClusterShape {
     @Option(names = "--workers", paramLabel = "N", description = "Workers in all, spread over the sites. Default: 0.")
     @Nullable
     Integer workers;
+
+    @Option(
+            names = "--expose",
+            paramLabel = "FILE",
+            description = "Folders that a relay at each site serves to engines.")
+    private @Nullable Path expose;
+
+    @Nullable
+    Exposure exposure() throws IOException {
+        return expose == null ? null : Exposure.read(expose);
+    }
 }

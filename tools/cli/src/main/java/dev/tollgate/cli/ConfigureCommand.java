@@ -49,7 +49,8 @@ final class ConfigureCommand implements Callable<Integer> {
                         new Founding(shape.cells, shape.replicas),
                         shape.workers,
                         port,
-                        dataDir));
+                        dataDir,
+                        shape.exposure()));
         changes.toStop().forEach(seat -> System.out.println("stop  " + seat.host() + " " + seat.name()));
         changes.changedHosts()
                 .forEach(host -> System.out.println(

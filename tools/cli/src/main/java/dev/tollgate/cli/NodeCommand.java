@@ -2,6 +2,7 @@ package dev.tollgate.cli;
 
 import dev.tollgate.placement.Policy;
 import dev.tollgate.pricing.Policies;
+import dev.tollgate.relay.Relay;
 import dev.tollgate.server.DurableReplica;
 import dev.tollgate.server.Node;
 import dev.tollgate.transport.ConfigFile;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "node",
-        description = "Runs one replica, agent or worker until it is stopped. It logs to standard output.")
+        description = "Runs one replica, agent, worker or relay until it is stopped. It logs to standard output.")
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's configuration.")
@@ -34,8 +35,9 @@ final class NodeCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.worker", "info");
         FatalErrors.exitOnAny();
         NodeConfig.Role role = ConfigFile.read(config).role();
-        if (role == NodeConfig.Role.WORKER) {
-            Runtime.getRuntime().addShutdownHook(new Thread(Worker.start(config)::close, "stop"));
+        if (role.carriesData()) {
+            Runnable stop = role == NodeConfig.Role.WORKER ? Worker.start(config)::close : Relay.start(config)::close;
+            Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
             Thread.currentThread().join();
         }
         Policy chosen = Policies.named(policy);

@@ -40,7 +40,7 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--wan", paramLabel = "on|off", description = "Emulate the links between sites. Default: on.")
     private @Nullable Switch wan;
 
-    @Option(names = "--scale", paramLabel = "K", description = "One byte between workers stands for K. Default: 1000.")
+    @Option(names = "--scale", paramLabel = "K", description = "One byte of data stands for K. Default: 1000.")
     private @Nullable Double scale;
 
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. Default: a free range.")
@@ -76,6 +76,7 @@ final class UpCommand implements Callable<Integer> {
                 shape.workers,
                 scale,
                 wan == null ? null : wan == Switch.ON,
-                basePort);
+                basePort,
+                shape.exposure());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -11,6 +12,7 @@ import dev.tollgate.transport.NodeConfig.Listen;
 import dev.tollgate.transport.NodeConfig.Peer;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which node runs where. It is kept, so that a later change moves only what it must.
@@ -24,6 +26,7 @@ public record Deployment(
         ClusterConfig latest,
         Hosts hosts,
         int workers,
+        @Nullable Exposure exposure,
         int port,
         String dataDir,
         List<Seat> seats) {
@@ -39,23 +42,28 @@ public record Deployment(
         }
     }
 
-    static Deployment found(ClusterConfig founding, Hosts hosts, int workers, int port, String dataDir) {
-        return new Deployment(founding, founding, hosts, workers, port, dataDir, List.of())
-                .with(founding.topology(), hosts, workers);
+    static Deployment found(
+            ClusterConfig founding, Hosts hosts, int workers, @Nullable Exposure exposure, int port, String dataDir) {
+        return new Deployment(founding, founding, hosts, workers, exposure, port, dataDir, List.of())
+                .with(founding.topology(), hosts, workers, exposure);
     }
 
-    Deployment with(Topology topology, Hosts listed, int wanted) {
+    Deployment with(Topology topology, Hosts listed, int wanted, @Nullable Exposure exposed) {
         ClusterConfig amended = latest.amend(topology);
         ClusterConfig charter = amended.topology().equals(latest.topology()) ? latest : amended;
         listed.check(new Estate(charter));
+        if (exposed != null) {
+            exposed.check(charter.topology());
+        }
         return new Deployment(
                 founding,
                 charter,
                 listed,
                 wanted,
+                exposed,
                 port,
                 dataDir,
-                Seating.of(charter, listed, Member.spread(wanted, founding), port, seats));
+                Seating.of(charter, listed, Member.spread(wanted, founding), exposed != null, port, seats));
     }
 
     /** Its files are named relative to its own folder, so that the folder can be put anywhere. */
@@ -73,15 +81,27 @@ public record Deployment(
                         seat.httpAt(bound),
                         seat.meshAt(bound),
                         member.replica() ? seat.thirdAt(bound) : null,
-                        member.worker() ? seat.thirdAt(bound) : null),
+                        member.carriesData() ? seat.thirdAt(bound) : null),
                 founding,
                 seats.stream()
-                        .filter(other -> (member.worker() || other.member().worker())
+                        .filter(other -> (member.carriesData() || other.member().carriesData())
                                 ? member.callsAboutWork(other.member(), estate)
                                 : !other.equals(seat))
                         .map(other -> peer(member, other))
                         .toList(),
-                new NodeConfig.Security(AUTHORITY_FILE, member.name() + ".pem", member.name() + ".key", TOKENS_FILE));
+                new NodeConfig.Security(AUTHORITY_FILE, member.name() + ".pem", member.name() + ".key", TOKENS_FILE),
+                relay(member));
+    }
+
+    private NodeConfig.@Nullable Relay relay(Member member) {
+        if (exposure == null || member.role() != NodeConfig.Role.RELAY) {
+            return null;
+        }
+        List<String> urls = seats.stream()
+                .filter(other -> member.asksAboutLeases(other.member()))
+                .map(other -> "https://" + other.http())
+                .toList();
+        return new NodeConfig.Relay(exposure.at(member.site()), urls, 1);
     }
 
     /** Every name and address by which the node is called. */
@@ -102,6 +122,6 @@ public record Deployment(
                 seat.meshAt(seat.host()),
                 from.sharesLogWith(to) ? seat.thirdAt(seat.host()) : null,
                 from.site().equals(to.site()) ? null : seat.meshAt(overLink),
-                from.worker() ? seat.thirdAt(overLink) : null);
+                from.carriesData() ? seat.thirdAt(overLink) : null);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
@@ -36,7 +37,8 @@ public final class Kit {
             Founding founding,
             @Nullable Integer workers,
             @Nullable Integer port,
-            @Nullable String dataDir) {}
+            @Nullable String dataDir,
+            @Nullable Exposure exposure) {}
 
     /**
      * What the operator has to carry out.
@@ -120,6 +122,7 @@ public final class Kit {
                 order.founding().charter(order.topology()),
                 order.hosts(),
                 Objects.requireNonNullElse(order.workers(), 0),
+                order.exposure(),
                 Objects.requireNonNullElse(order.port(), DEFAULT_PORT),
                 Objects.requireNonNullElse(order.dataDir(), DEFAULT_DATA_DIR));
     }
@@ -131,7 +134,10 @@ public final class Kit {
             throw new InvalidInputException("", "--port and --data-dir are fixed once written. Leave them out.");
         }
         return before.with(
-                order.topology(), order.hosts(), Objects.requireNonNullElse(order.workers(), before.workers()));
+                order.topology(),
+                order.hosts(),
+                Objects.requireNonNullElse(order.workers(), before.workers()),
+                order.exposure() == null ? before.exposure() : order.exposure());
     }
 
     private void writeAll(Deployment deployment, boolean founding) throws IOException, GeneralSecurityException {

@@ -24,10 +24,15 @@ final class Seating {
     }
 
     static List<Seat> of(
-            ClusterConfig charter, Hosts hosts, IntUnaryOperator workers, int basePort, List<Seat> before) {
+            ClusterConfig charter,
+            Hosts hosts,
+            IntUnaryOperator workers,
+            boolean relays,
+            int basePort,
+            List<Seat> before) {
         Seating seating = new Seating(hosts, basePort);
         List<Member> members = Member.of(
-                charter, site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()), workers);
+                charter, site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()), workers, relays);
         before.stream()
                 .filter(seat -> members.contains(seat.member())
                         && hosts.at(seat.member().site()).contains(seat.host()))

@@ -130,7 +130,8 @@ class KitTest {
         Topology topology = new Topology(
                 all.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
                 all.stream().skip(1).map(name -> new Link("a", name, 1, 0, 10)).toList());
-        return Kit.write(out, new Kit.Order(topology, new Hosts(sites, overLink), Founding.DEFAULT, null, null, null));
+        return Kit.write(
+                out, new Kit.Order(topology, new Hosts(sites, overLink), Founding.DEFAULT, null, null, null, null));
     }
 
     private NodeConfig config(Seat seat) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.cluster;
 
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.model.Topology;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param scale one byte of a query's data stands for this many; by default 1,000
  * @param wan whether traffic between sites crosses the emulated WAN, as it does by default
  * @param basePort the first port; by default a free range is picked
+ * @param exposure what the relays serve; by default there are none
  */
 public record Options(
         @Nullable Topology topology,
@@ -23,12 +25,13 @@ public record Options(
         @Nullable Integer workers,
         @Nullable Double scale,
         @Nullable Boolean wan,
-        @Nullable Integer basePort) {
+        @Nullable Integer basePort,
+        @Nullable Exposure exposure) {
     /** Starts a folder again as it was. */
-    public static final Options AS_BEFORE = new Options(null, null, null, null, null, null, null, null);
+    public static final Options AS_BEFORE = new Options(null, null, null, null, null, null, null, null, null);
 
     public static Options of(Topology topology) {
-        return new Options(topology, null, null, null, null, null, null, null);
+        return new Options(topology, null, null, null, null, null, null, null, null);
     }
 
     Founding founding() {
@@ -36,26 +39,30 @@ public record Options(
     }
 
     public Options withCells(int count) {
-        return new Options(topology, count, replicas, agents, workers, scale, wan, basePort);
+        return new Options(topology, count, replicas, agents, workers, scale, wan, basePort, exposure);
     }
 
     public Options withReplicas(int count) {
-        return new Options(topology, cells, count, agents, workers, scale, wan, basePort);
+        return new Options(topology, cells, count, agents, workers, scale, wan, basePort, exposure);
     }
 
     public Options withAgents(int count) {
-        return new Options(topology, cells, replicas, count, workers, scale, wan, basePort);
+        return new Options(topology, cells, replicas, count, workers, scale, wan, basePort, exposure);
     }
 
     public Options withWorkers(int count) {
-        return new Options(topology, cells, replicas, agents, count, scale, wan, basePort);
+        return new Options(topology, cells, replicas, agents, count, scale, wan, basePort, exposure);
     }
 
     public Options withScale(double bytes) {
-        return new Options(topology, cells, replicas, agents, workers, bytes, wan, basePort);
+        return new Options(topology, cells, replicas, agents, workers, bytes, wan, basePort, exposure);
     }
 
     public Options withWan(boolean on) {
-        return new Options(topology, cells, replicas, agents, workers, scale, on, basePort);
+        return new Options(topology, cells, replicas, agents, workers, scale, on, basePort, exposure);
+    }
+
+    public Options withExposure(Exposure folders) {
+        return new Options(topology, cells, replicas, agents, workers, scale, wan, basePort, folders);
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.testbed.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
@@ -9,6 +10,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.wan.WanConfig;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code DIR/plan.json}: the choices from which every node's configuration follows.
@@ -25,7 +27,8 @@ record Plan(
         int workers,
         double scale,
         boolean wan,
-        int basePort) {
+        int basePort,
+        @Nullable Exposure exposure) {
     static final int NO_PORT = 0;
     private static final int MAX_AGENTS = 16;
 
@@ -35,6 +38,9 @@ record Plan(
         }
         Member.spread(workers, founding);
         WanConfig.checkScale(scale);
+        if (exposure != null) {
+            exposure.check(latest.topology());
+        }
     }
 
     static Plan found(Topology topology, Options options) {
@@ -47,7 +53,8 @@ record Plan(
                         0,
                         WanConfig.DEFAULT_BULK_SCALE,
                         true,
-                        NO_PORT)
+                        NO_PORT,
+                        null)
                 .with(options);
     }
 
@@ -70,21 +77,22 @@ record Plan(
                 requireNonNullElse(options.workers(), workers),
                 requireNonNullElse(options.scale(), scale),
                 requireNonNullElse(options.wan(), wan),
-                requireNonNullElse(options.basePort(), basePort));
+                requireNonNullElse(options.basePort(), basePort),
+                options.exposure() == null ? exposure : options.exposure());
     }
 
     Plan extend(Topology edited) {
         ClusterConfig amended = latest.amend(edited);
         return amended.topology().equals(latest.topology())
                 ? this
-                : new Plan(id, founding, amended, agents, workers, scale, wan, basePort);
+                : new Plan(id, founding, amended, agents, workers, scale, wan, basePort, exposure);
     }
 
     Plan at(int port) {
-        return new Plan(id, founding, latest, agents, workers, scale, wan, port);
+        return new Plan(id, founding, latest, agents, workers, scale, wan, port, exposure);
     }
 
     List<Member> members() {
-        return Member.of(latest, site -> agents, Member.spread(workers, founding));
+        return Member.of(latest, site -> agents, Member.spread(workers, founding), exposure != null);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.cluster;
 
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.Estate;
 import dev.tollgate.testbed.wan.Addresses;
@@ -43,7 +44,7 @@ final class Wiring {
                             nextAddress(),
                             nextAddress(),
                             member.replica() ? nextAddress() : null,
-                            member.worker() ? nextAddress() : null));
+                            member.carriesData() ? nextAddress() : null));
         }
         listens.forEach((member, listen) -> nodes.add(configure(member, listen, folder)));
     }
@@ -74,12 +75,25 @@ final class Wiring {
                         .filter(other -> talks(member, other))
                         .map(other -> peer(member, other))
                         .toList(),
-                null);
+                null,
+                relay(member));
+    }
+
+    private NodeConfig.@Nullable Relay relay(Member member) {
+        Exposure exposure = plan.exposure();
+        if (exposure == null || member.role() != NodeConfig.Role.RELAY) {
+            return null;
+        }
+        List<String> urls = listens.entrySet().stream()
+                .filter(other -> member.asksAboutLeases(other.getKey()))
+                .map(other -> "http://" + other.getValue().http())
+                .toList();
+        return new NodeConfig.Relay(exposure.at(member.site()), urls, plan.scale());
     }
 
     /** Agents talk to one another only over a link. Leaving out the other pairs saves most of a large estate's gates. */
     private boolean talks(Member from, Member to) {
-        if (from.worker() || to.worker()) {
+        if (from.carriesData() || to.carriesData()) {
             return from.callsAboutWork(to, estate);
         }
         return !from.equals(to) && (!plan.wan() || from.replica() || to.replica() || from.linkedTo(to, estate));
@@ -87,7 +101,7 @@ final class Wiring {
 
     private Peer peer(Member from, Member to) {
         Listen listen = Objects.requireNonNull(listens.get(to));
-        if (from.worker()) {
+        if (from.carriesData()) {
             String bulk = reach(from, to, Objects.requireNonNull(listen.bulk()), Gate.Kind.BULK);
             return new Peer(to.name(), to.role(), to.site(), null, listen.mesh(), null, null, bulk);
         }

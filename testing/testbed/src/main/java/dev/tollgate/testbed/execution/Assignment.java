@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A placement, dealt out to workers. A part that no one worker has room for is shared among its site's workers. */
 final class Assignment {
-    private record Duties(List<Job.Stream> reads, List<Job.Task> tasks) {}
+    private record Duties(List<Job.Stream> reads, List<Job.Task> tasks, List<Job.Stream> results) {}
 
     private final TraceLine line;
     private final Crew crew;
@@ -38,7 +38,7 @@ final class Assignment {
             long taken = hand.freeMillicores() > 0 ? Math.min(left, hand.freeMillicores()) : left;
             double share = millicores == 0 ? part.share() : part.share() * taken / millicores;
             Job.Stream read = read(part.route(), hand, bytes(share * input.gb()));
-            Job.Stream output = output(part.resultRoute(), bytes(share * input.outputGb()));
+            Job.Stream output = output(part.resultRoute(), hand, bytes(share * input.outputGb()));
             dutiesOf(hand).tasks.add(new Job.Task(taken, read, output));
             hand.bookedMillicores += taken;
             left -= taken;
@@ -59,43 +59,47 @@ final class Assignment {
     }
 
     void forEachJob(String key, BiConsumer<Hand, Job> action) {
-        duties.forEach((hand, its) ->
-                action.accept(hand, new Job(key, line.query().durationS(), line.runsS(), its.reads, its.tasks)));
+        duties.forEach((hand, its) -> action.accept(
+                hand, new Job(key, line.query().durationS(), line.runsS(), its.reads, its.tasks, its.results)));
     }
 
     private Job.@Nullable Stream read(List<String> route, Hand destination, long bytes) {
         if (route.size() < 2 || bytes == 0) {
             return null;
         }
-        List<String> ahead = enlist(route.subList(1, route.size() - 1));
-        ahead.add(destination.name);
-        Job.Stream stream = stream(bytes, ahead);
-        dutiesOf(crew.anyAt(route.get(0))).reads.add(stream);
+        Hand source = crew.anyAt(route.get(0));
+        Job.Stream stream = stream(bytes, source, route, destination);
+        dutiesOf(source).reads.add(stream);
         return stream;
     }
 
-    private Job.@Nullable Stream output(List<String> route, long bytes) {
-        return route.size() < 2 || bytes == 0 ? null : stream(bytes, enlist(route.subList(1, route.size())));
+    private Job.@Nullable Stream output(List<String> route, Hand source, long bytes) {
+        if (route.size() < 2 || bytes == 0) {
+            return null;
+        }
+        Hand destination = crew.anyAt(route.get(route.size() - 1));
+        Job.Stream stream = stream(bytes, source, route, destination);
+        dutiesOf(destination).results.add(stream);
+        return stream;
     }
 
-    private Job.Stream stream(long bytes, List<String> ahead) {
-        Job.Stream stream = new Job.Stream(streams.size(), bytes, ahead);
+    /** Those on the way get a job too, so that the loss of one is noticed. */
+    private Job.Stream stream(long bytes, Hand source, List<String> route, Hand destination) {
+        List<Hand> way = new ArrayList<>(List.of(source));
+        route.subList(1, route.size() - 1).forEach(site -> way.add(crew.anyAt(site)));
+        way.add(destination);
+        way.forEach(this::dutiesOf);
+        Job.Stream stream = new Job.Stream(
+                streams.size(),
+                bytes,
+                way.stream().map(hand -> new Job.Place(hand.site, hand.name)).toList());
         streams.add(stream);
         return stream;
     }
 
-    private List<String> enlist(List<String> sites) {
-        List<String> names = new ArrayList<>();
-        for (String site : sites) {
-            Hand hand = crew.anyAt(site);
-            dutiesOf(hand);
-            names.add(hand.name);
-        }
-        return names;
-    }
-
     private Duties dutiesOf(Hand hand) {
-        return duties.computeIfAbsent(hand, absent -> new Duties(new ArrayList<>(), new ArrayList<>()));
+        return duties.computeIfAbsent(
+                hand, absent -> new Duties(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
     }
 
     private long bytes(double gb) {

@@ -13,11 +13,15 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One query on the workers. Only the driver's loop calls it, but any thread may cancel {@link #outcome}. */
 final class Run {
     /** A deadline is passed on once it has moved by this part of what is left of it. */
     private static final int WORTH_TELLING = 10;
+
+    /** A broken stream is often reported before the failure that broke it. */
+    private static final long AWAIT_CAUSE_MS = 500;
 
     final String key = UUID.randomUUID().toString();
     final CompletableFuture<Optional<Actual>> outcome = new CompletableFuture<>();
@@ -31,6 +35,8 @@ final class Run {
     private long deadlineMs;
     private int handsDone;
     private boolean ended;
+    private @Nullable String symptom;
+    private long symptomAtMs;
 
     Run(TraceLine line, Placement placement, Supplier<Duration> lease, Assignment assignment, Scorecard scorecard) {
         this.line = line;
@@ -67,6 +73,8 @@ final class Run {
         long renewedMs = leaseEndMs();
         if (lostAWorker()) {
             fail("a worker was lost");
+        } else if (symptom != null && Monotonic.millis() - symptomAtMs > AWAIT_CAUSE_MS) {
+            fail(symptom);
         } else if (!ended && renewedMs - deadlineMs > Math.max(1, (deadlineMs - Monotonic.millis()) / WORTH_TELLING)) {
             deadlineMs = renewedMs;
             assignment.hands().forEach(hand -> hand.connection.send(new Note.Extend(key, hand.onItsClock(renewedMs))));
@@ -80,13 +88,13 @@ final class Run {
         } else if (progress instanceof Note.Arrived arrived) {
             fault = receipts.note(arrived);
         } else if (progress instanceof Note.Failed failed) {
-            fail(failed.why());
+            report(failed.why(), failed.why().equals(Note.Failed.BROKEN));
         } else {
             handsDone++;
         }
         if (fault != null) {
             scorecard.fault(fault);
-            fail(fault.text);
+            report(fault.text, fault == Receipts.Fault.SHORT);
         } else if (handsDone == assignment.hands().size() && receipts.complete() && end(true)) {
             scorecard.finished(elapsedS(), idleS(line, placement));
             outcome.complete(Optional.of(actual()));
@@ -100,6 +108,15 @@ final class Run {
         } else if (end(false)) {
             scorecard.stopped(elapsedS(), idleS(line, placement));
             outcome.cancel(false);
+        }
+    }
+
+    private void report(String why, boolean isSymptom) {
+        if (!isSymptom) {
+            fail(why);
+        } else if (symptom == null) {
+            symptom = why;
+            symptomAtMs = Monotonic.millis();
         }
     }
 

@@ -48,6 +48,6 @@ public record Conditions(
     }
 
     Options options() {
-        return new Options(topology, cells, replicas, null, null, null, true, basePort);
+        return new Options(topology, cells, replicas, null, null, null, true, basePort, null);
     }
 }

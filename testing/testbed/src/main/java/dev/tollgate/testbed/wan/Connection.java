@@ -28,7 +28,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.gate = gate;
         this.caller = caller;
         this.alarms = alarms;
-        outward = new Pipe(gate.kind(), () -> network.route(gate.from(), gate.to(), gate.kind()), alarms);
+        Gate.Kind asking = gate.kind() == Gate.Kind.BULK ? Gate.Kind.PINNED : gate.kind();
+        outward = new Pipe(asking, () -> network.route(gate.from(), gate.to(), asking), alarms);
         back = new Pipe(gate.kind(), () -> network.route(gate.to(), gate.from(), gate.kind()), alarms);
     }
 
@@ -39,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         relay(caller, new Relay(caller, connected, outward, alarms));
         relay(target, new Relay(target, caller.newSucceededFuture(), back, alarms));
         if (gate.kind() == Gate.Kind.BULK) {
-            caller.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(BULK_TURN_BYTES));
+            target.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(BULK_TURN_BYTES));
         }
         caller.pipeline().addFirst(this);
         caller.closeFuture().addListener(one -> target.closeFuture().addListener(both -> closed.run()));

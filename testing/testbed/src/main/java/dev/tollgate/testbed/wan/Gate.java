@@ -13,7 +13,7 @@ public record Gate(String listen, String target, String from, String to, Kind ki
         ROUTED,
         /** Control traffic, over the direct link or not at all. */
         PINNED,
-        /** A query's data, over the direct link at its scaled rate. */
+        /** Reads of a query's data, over the direct link. Requests are control traffic, and answers come at the scaled rate. */
         BULK
     }
 }

@@ -46,10 +46,10 @@ class DeployedWorkersTest {
         Hosts hosts = new Hosts(
                 Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")), Map.of());
         List<Seat> seats = Kit.write(
-                        kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null))
+                        kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null, null))
                 .toStart()
                 .stream()
-                .filter(seat -> seat.member().worker())
+                .filter(seat -> seat.member().carriesData())
                 .toList();
         for (Seat seat : seats) {
             workers.add(Worker.start(kit.resolve("hosts/" + seat.host() + "/" + seat.name() + ".json")));

@@ -36,7 +36,7 @@ class DriverTest {
     private static final List<String> SITES = List.of("a", "b", "c");
 
     private final int base = Ports.freeRange(9);
-    private final Tamperer link = new Tamperer(port(1, 2));
+    private final Tamperer link = new Tamperer(port(0, 2));
     private final List<Worker> workers = new ArrayList<>();
     private Driver driver;
 
@@ -157,7 +157,7 @@ class DriverTest {
                         address(i, 1),
                         null,
                         null,
-                        index == 0 && i == 1 ? link.address() : address(i, 2)))
+                        index == 1 && i == 0 ? link.address() : address(i, 2)))
                 .toList();
         Listen listen = new Listen(address(index, 0), address(index, 1), null, address(index, 2));
         String site = SITES.get(index);

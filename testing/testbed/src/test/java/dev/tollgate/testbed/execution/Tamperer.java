@@ -1,7 +1,12 @@
 package dev.tollgate.testbed.execution;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -10,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** A link that collects each stream, and passes on what {@link #fault} makes of it: one connection for each array. */
+/** A link that collects each stream, and passes on what {@link #fault} makes of it, array after array. */
 final class Tamperer implements AutoCloseable {
     final AtomicLong bytes = new AtomicLong();
     final AtomicInteger streamsEnded = new AtomicInteger();
@@ -36,16 +41,34 @@ final class Tamperer implements AutoCloseable {
 
     private void serve() {
         while (!server.isClosed()) {
-            try (Socket from = server.accept()) {
-                for (byte[] version : fault.apply(collect(from))) {
-                    try (Socket to = new Socket(server.getInetAddress(), targetPort)) {
-                        to.getOutputStream().write(version);
-                    }
+            try (Socket reader = server.accept();
+                    Socket source = new Socket(server.getInetAddress(), targetPort)) {
+                String request = head(reader.getInputStream());
+                source.getOutputStream()
+                        .write(request.replaceFirst("\r\n", "\r\nConnection: close\r\n")
+                                .getBytes(US_ASCII));
+                head(source.getInputStream());
+                List<byte[]> versions = fault.apply(collect(source));
+                int length =
+                        versions.stream().mapToInt(version -> version.length).sum();
+                OutputStream out = reader.getOutputStream();
+                out.write(("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: " + length + "\r\n\r\n")
+                        .getBytes(US_ASCII));
+                for (byte[] version : versions) {
+                    out.write(version);
                 }
             } catch (IOException closed) {
                 // The stream's job, or the test, is over.
             }
         }
+    }
+
+    private static String head(InputStream in) throws IOException {
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) new DataInputStream(in).readUnsignedByte());
+        }
+        return head.toString();
     }
 
     private byte[] collect(Socket from) throws IOException {

@@ -105,7 +105,8 @@ class EmulatorTest {
         Triangle.pingMs(wan.connect(Kind.PINNED));
         assertThat(one.get().length + other.get().length).isEqualTo(1_000_000);
         assertThat(System.nanoTime() - start).as("1 MB at 1 MB/s").isGreaterThan(1_000_000_000);
-        assertThat(wan.link("a>c")).isEqualTo(new LinkTraffic("a>c", true, 1, 1_000_000, 1e6));
+        assertThat(wan.link("c>a")).isEqualTo(new LinkTraffic("c>a", true, 1, 1_000_000, 1e6));
+        assertThat(wan.link("a>c")).isEqualTo(new LinkTraffic("a>c", true, 1_000_001, 0, 1e6));
     }
 
     @Test

@@ -18,6 +18,7 @@ final class Account {
     private double usd;
     private @Nullable Double reportedCoreHours;
     private @Nullable Double reportedGb;
+    private @Nullable Double measuredGb;
 
     void admit() {
         admitted++;
@@ -34,6 +35,10 @@ final class Account {
     void transfer(double moreGb, double moreUsd) {
         gb += moreGb;
         usd += moreUsd;
+    }
+
+    void measure(double moreGb) {
+        measuredGb = Objects.requireNonNullElse(measuredGb, 0.0) + moreGb;
     }
 
     void report(Actual actual) {
@@ -57,6 +62,7 @@ final class Account {
                 usd,
                 reportedCoreHours,
                 reportedGb,
-                new TreeMap<>(reasons));
+                new TreeMap<>(reasons),
+                measuredGb);
     }
 }

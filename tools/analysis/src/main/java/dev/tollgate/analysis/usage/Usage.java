@@ -1,6 +1,7 @@
 package dev.tollgate.analysis.usage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
@@ -56,6 +57,8 @@ public final class Usage {
             hold(holding, event.time());
             if (release.actual() != null && inRange(event.time())) {
                 tenant(holding.tenant()).report(release.actual());
+                requireNonNullElse(release.actual().linkBytes(), Map.<String, Long>of())
+                        .forEach((link, bytes) -> measure(holding.tenant(), link, bytes));
             }
         }
     }
@@ -94,11 +97,23 @@ public final class Usage {
                 .sum();
         gbByLink.forEach((link, gb) -> {
             double share = listed > 0 ? gb * link.usdPerGb() / listed : 1.0 / gbByLink.size();
-            Consumer<Account> transfer = account -> account.transfer(gb, share * usd);
-            transfer.accept(tenant(tenant));
-            atPlace(tenant, link.name(), transfer);
-            atPlace(tenant, requireNonNull(estate).site(link.from()).name(), transfer);
+            onLink(tenant, link, account -> account.transfer(gb, share * usd));
         });
+    }
+
+    /** The holder gave the name, so it may be of no link. */
+    private void measure(String tenant, String link, long bytes) {
+        Estate known = requireNonNull(estate);
+        int index = known.resourceIndex(link);
+        if (index != Estate.NONE) {
+            onLink(tenant, known.resource(index), account -> account.measure(bytes / 1e9));
+        }
+    }
+
+    private void onLink(String tenant, Resource link, Consumer<Account> change) {
+        change.accept(tenant(tenant));
+        atPlace(tenant, link.name(), change);
+        atPlace(tenant, requireNonNull(estate).site(link.from()).name(), change);
     }
 
     private Map<Resource, Double> gbByLink(Query query, Placement placement) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param refused for a place, the refusals that name it as being in the way
  * @param gb the planned transfers, counted on each link that they cross
  * @param reportedCoreHours what a tenant's queries said that they had really used, if any did
+ * @param measuredGb what the relays counted on each link, for the queries that were completed with those counts
  */
 public record UsageRow(
         String by,
@@ -23,4 +24,5 @@ public record UsageRow(
         double usd,
         @Nullable Double reportedCoreHours,
         @Nullable Double reportedGb,
-        Map<String, Long> reasons) {}
+        Map<String, Long> reasons,
+        @Nullable Double measuredGb) {}

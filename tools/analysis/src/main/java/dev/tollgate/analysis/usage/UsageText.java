@@ -23,8 +23,9 @@ public final class UsageText {
     private static final CSVFormat CSV = CSVFormat.RFC4180
             .builder()
             .setQuoteMode(QuoteMode.NON_NUMERIC)
-            .setHeader("by,tenant,place,admitted,refused,core_hours,gb,usd,reported_core_hours,reported_gb,reasons"
-                    .split(",", -1))
+            .setHeader(
+                    "by,tenant,place,admitted,refused,core_hours,gb,usd,reported_core_hours,reported_gb,reasons,measured_gb"
+                            .split(",", -1))
             .get();
 
     private UsageText() {}
@@ -44,7 +45,8 @@ public final class UsageText {
                         plain(row.usd()),
                         plain(row.reportedCoreHours()),
                         plain(row.reportedGb()),
-                        reasons(row));
+                        reasons(row),
+                        plain(row.measuredGb()));
             }
         }
         return text.toString();
@@ -52,7 +54,9 @@ public final class UsageText {
 
     public static String table(Grouping by, List<UsageRow> rows) {
         List<String[]> lines = new ArrayList<>();
-        lines.add(new String[] {by.toString(), "admitted", "refused", "core-hours", "GB", "USD", "reasons"});
+        lines.add(
+                new String[] {by.toString(), "admitted", "refused", "core-hours", "GB", "measured GB", "USD", "reasons"
+                });
         for (UsageRow row : rows) {
             lines.add(new String[] {
                 (printable(row.tenant()) + " " + printable(row.place())).strip(),
@@ -60,11 +64,12 @@ public final class UsageText {
                 String.format(Locale.ROOT, "%,d", row.refused()),
                 String.format(Locale.ROOT, "%,.2f", row.coreHours()),
                 String.format(Locale.ROOT, "%,.2f", row.gb()),
+                row.measuredGb() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.measuredGb()),
                 String.format(Locale.ROOT, "%,.2f", row.usd()),
                 reasons(row)
             });
         }
-        String form = IntStream.range(0, 6)
+        String form = IntStream.range(0, 7)
                 .mapToObj(column -> (column == 0 ? "%-" : "%") + widest(lines, column) + "s  ")
                 .collect(Collectors.joining("", "", "%s"));
         return lines.stream()

@@ -32,7 +32,12 @@ class UsageTest {
                     query("q2", "blue"),
                     new Decision.Rejection(
                             "q2", "congested", true, null, List.of(new Decision.Blocker("a>b", 2, 1)), "")),
-            new Event.Release(4, hour(3), "q1", Lease.State.COMPLETED, new Actual(null, 7200.0)),
+            new Event.Release(
+                    4,
+                    hour(3),
+                    "q1",
+                    Lease.State.COMPLETED,
+                    new Actual(null, 7200.0, Map.of("a>b", 7_500_000_000L, "x>y", 1L))),
             new Event.Amend(5, hour(4), ClusterConfig.found(topology(1))),
             admit("q3", "blue", 5, 8 * 1 + 8 * 0.5));
 
@@ -41,14 +46,15 @@ class UsageTest {
         Usage usage = usage(0, 6);
         assertThat(usage.rows(Grouping.TENANT))
                 .containsExactly(
-                        new UsageRow("tenant", "blue", null, 1, 1, 4, 16, 12, null, null, Map.of("congested", 1L)),
-                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of()));
+                        new UsageRow(
+                                "tenant", "blue", null, 1, 1, 4, 16, 12, null, null, Map.of("congested", 1L), null),
+                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5));
         assertThat(usage.rows(Grouping.LINK))
                 .containsExactly(
-                        new UsageRow("link", null, "a>b", 2, 1, 0, 16, 10, null, null, Map.of("congested", 1L)),
-                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of()));
+                        new UsageRow("link", null, "a>b", 2, 1, 0, 16, 10, null, null, Map.of("congested", 1L), 7.5),
+                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null));
         assertThat(usage.rows(Grouping.SITE))
-                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of()));
+                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null));
     }
 
     @Test
@@ -68,7 +74,7 @@ class UsageTest {
     @Test
     void aTenantsNameStaysText() throws IOException {
         List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
-                .map(name -> new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of()))
+                .map(name -> new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null))
                 .toList();
         assertThat(UsageText.csv(rows))
                 .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record Member(String name, Role role, String site, String cell) {
     private static final int MAX_WORKERS = 2000;
 
-    /** Each cell's replicas, preferred leader first, and then each site's agents and workers. A new site adds to the end. */
+    /** Each cell's replicas, preferred leader first, and then each site's agents, workers and relay. A new site adds to the end. */
     public static List<Member> of(
-            ClusterConfig charter, ToIntFunction<String> agentsAtSite, IntUnaryOperator workersAtSite) {
+            ClusterConfig charter, ToIntFunction<String> agentsAtSite, IntUnaryOperator workersAtSite, boolean relays) {
         List<Member> members = new ArrayList<>();
         for (Cell cell : charter.cells()) {
             for (int i = 0; i < cell.replicaSites().size(); i++) {
@@ -39,6 +39,9 @@ public record Member(String name, Role role, String site, String cell) {
             }
             for (int i = 0; i < workersAtSite.applyAsInt(index); i++) {
                 members.add(new Member(site + "-worker-" + (i + 1), Role.WORKER, site, cell));
+            }
+            if (relays) {
+                members.add(new Member(site + "-relay-1", Role.RELAY, site, cell));
             }
         }
         return List.copyOf(members);
@@ -61,13 +64,20 @@ public record Member(String name, Role role, String site, String cell) {
         return role == Role.REPLICA;
     }
 
-    public boolean worker() {
-        return role == Role.WORKER;
+    public boolean carriesData() {
+        return role.carriesData();
     }
 
-    /** Where either is a worker: an agent calls its own site's workers, and a worker those of neighbouring sites. */
+    /** Where either carries data: an agent calls its own site's workers, and a carrier its like at neighbouring sites. */
     public boolean callsAboutWork(Member other, Estate estate) {
-        return other.worker() && (site.equals(other.site) ? role == Role.AGENT : worker() && linkedTo(other, estate));
+        return site.equals(other.site)
+                ? role == Role.AGENT && other.role == Role.WORKER
+                : role == other.role && linkedTo(other, estate);
+    }
+
+    /** Whether a relay asks that node about leases. */
+    public boolean asksAboutLeases(Member other) {
+        return site.equals(other.site) && !other.carriesData();
     }
 
     /** Also true within one site. */

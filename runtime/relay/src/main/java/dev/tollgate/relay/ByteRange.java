@@ -1,0 +1,30 @@
+package dev.tollgate.relay;
+
+import java.math.BigInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a file that a Range header asks for, as in RFC 9110. It is empty if it lies beyond the end. */
+record ByteRange(long from, long length) {
+    private static final Pattern ONE_RANGE = Pattern.compile("(?i)bytes=\\s*(\\d{0,40})-(\\d{0,40})\\s*");
+
+    /** Null for the whole file, which is also the answer to several ranges, or to a header that makes no sense. */
+    static @Nullable ByteRange of(@Nullable String header, long size) {
+        Matcher range = ONE_RANGE.matcher(header == null ? "" : header);
+        if (!range.matches() || (range.group(1).isEmpty() && range.group(2).isEmpty())) {
+            return null;
+        }
+        if (range.group(1).isEmpty()) {
+            long length = Math.min(size, number(range.group(2)));
+            return new ByteRange(size - length, length);
+        }
+        long first = number(range.group(1));
+        long last = range.group(2).isEmpty() ? Long.MAX_VALUE : number(range.group(2));
+        return last < first ? null : new ByteRange(first, Math.max(0, Math.min(last, size - 1) - first + 1));
+    }
+
+    private static long number(String digits) {
+        return new BigInteger(digits).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+    }
+}

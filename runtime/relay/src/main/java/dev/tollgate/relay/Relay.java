@@ -1,0 +1,82 @@
+package dev.tollgate.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.relay.hop.Forwarder;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import dev.tollgate.transport.Watched;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.LoggerFactory;
+
+/** A running relay, put together from its configuration file. It keeps nothing on disk. */
+public final class Relay implements AutoCloseable {
+    /** A read holds at most about a megabyte. */
+    private static final Forwarder.Limits LIMITS = new Forwarder.Limits(512, -1);
+
+    private static final int DISK_THREADS = 16;
+
+    private final Deque<Runnable> stopSteps = new ArrayDeque<>();
+
+    private Relay() {}
+
+    /** Returns once it listens. */
+    public static Relay start(Path configFile) throws IOException {
+        Relay relay = new Relay();
+        try {
+            relay.assemble(ConfigFile.watch(configFile));
+            return relay;
+        } catch (IOException | RuntimeException fault) {
+            relay.close();
+            throw fault;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!stopSteps.isEmpty()) {
+            stopSteps.pop().run();
+        }
+    }
+
+    private void assemble(Watched<NodeConfig> file) throws IOException {
+        stopSteps.push(file::close);
+        NodeConfig config = file.get();
+        NodeConfig.Relay settings = requireNonNull(config.relay());
+        Tls tls = config.security() == null ? null : new Tls(config.security());
+        HttpServerOptions options =
+                new HttpServerOptions().setHttp2ClearTextEnabled(false).setTcpKeepAlive(true);
+        if (tls != null) {
+            stopSteps.push(tls::close);
+            tls.secureForClients(options);
+        }
+        EventLoops loops = new EventLoops();
+        stopSteps.push(loops::close);
+        Vertx vertx = loops.vertx();
+
+        ExposedFiles files =
+                new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
+        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, LIMITS);
+        Leases leases = new Leases(new Records(vertx, tls, settings.urls()), config.site(), settings.scale());
+        loops.next().runOnContext(now -> vertx.setPeriodic(Leases.STEP_MS, timer -> leases.step()));
+
+        Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
+        loops.listenForClients(bulk, () -> forwarder.listen(bulk));
+        Address http = Address.parse(config.listen().http());
+        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder);
+        loops.listenForClients(
+                http,
+                () -> vertx.createHttpServer(options)
+                        .requestHandler(endpoints::serve)
+                        .listen(http.socketAddress()));
+        LoggerFactory.getLogger(Relay.class).info("{} listens at {}", config.name(), http);
+    }
+}

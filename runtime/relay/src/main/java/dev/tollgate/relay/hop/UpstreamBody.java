@@ -1,0 +1,92 @@
+package dev.tollgate.relay.hop;
+
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientResponse;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that the stop before this one sends. TLS gives them in pieces of 16 KB, which are joined so that each is
+ * not written by itself. One event loop uses it.
+ */
+final class UpstreamBody implements Body {
+    private final HttpClientResponse response;
+    private final Queue<Buffer> pieces = new ArrayDeque<>();
+    private int queuedBytes;
+    private @Nullable Promise<Buffer> wanted;
+    private int wantedBytes;
+    private @Nullable Throwable broken;
+    private boolean ended;
+
+    UpstreamBody(HttpClientResponse response) {
+        this.response = response;
+        response.handler(this::hear).exceptionHandler(this::fail).endHandler(end -> {
+            ended = true;
+            give();
+        });
+    }
+
+    private void hear(Buffer piece) {
+        pieces.add(piece);
+        queuedBytes += piece.length();
+        if (queuedBytes >= Pump.MOST_CHUNK_BYTES) {
+            response.pause();
+        }
+        give();
+    }
+
+    private void fail(Throwable fault) {
+        broken = ended ? null : fault;
+        give();
+    }
+
+    @Override
+    public Future<Buffer> next(int bytes) {
+        Promise<Buffer> next = Promise.promise();
+        wanted = next;
+        wantedBytes = bytes;
+        give();
+        return next.future();
+    }
+
+    private void give() {
+        Promise<Buffer> taker = wanted;
+        if (taker == null || (queuedBytes == 0 && !ended && broken == null)) {
+            return;
+        }
+        wanted = null;
+        if (queuedBytes == 0 && broken != null) {
+            taker.fail(broken);
+            return;
+        }
+        boolean paused = queuedBytes >= Pump.MOST_CHUNK_BYTES;
+        Buffer chunk = join();
+        if (paused && queuedBytes < Pump.MOST_CHUNK_BYTES) {
+            response.resume();
+        }
+        taker.complete(chunk);
+    }
+
+    private Buffer join() {
+        Buffer chunk = Buffer.buffer(Math.min(queuedBytes, wantedBytes));
+        while (!pieces.isEmpty()
+                && (chunk.length() == 0 || chunk.length() + pieces.element().length() <= wantedBytes)) {
+            chunk.appendBuffer(pieces.remove());
+        }
+        queuedBytes -= chunk.length();
+        return chunk;
+    }
+
+    @Override
+    public void close() {
+        if (!ended && broken == null) {
+            fail(new IOException("the read was stopped"));
+            // A reset would leave a connection whose answer has come whole paused in the pool.
+            response.request().connection().close();
+        }
+    }
+}

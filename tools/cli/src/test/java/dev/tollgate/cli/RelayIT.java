@@ -1,0 +1,98 @@
+package dev.tollgate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tollgate.deploy.layout.Exposure;
+import dev.tollgate.formats.Json;
+import dev.tollgate.testbed.cluster.LocalCluster;
+import dev.tollgate.testbed.cluster.Options;
+import dev.tollgate.testbed.wan.LinkTraffic;
+import dev.tollgate.transport.ExposedFolder;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file at d is read at a, on a real cluster with the emulated WAN. */
+@Timeout(300)
+class RelayIT {
+    private static final int BYTES = 2_000_000;
+
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @Test
+    void theBytesKeepToTheRouteTheRateAndTheLeaseAndAreBilled(@TempDir Path folder) throws Exception {
+        byte[] data = new byte[BYTES];
+        new Random(1).nextBytes(data);
+        Path exposed = Files.createDirectory(folder.resolve("data"));
+        Files.write(exposed.resolve("file"), data);
+        Options options = Options.of(Launch.FOUR_SITES)
+                .withScale(1)
+                .withExposure(new Exposure(List.of(new ExposedFolder("t", "d", exposed.toString(), null, null))));
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), options)) {
+            String agent = cluster.nodes().node("a-agent-1").url() + "/v1/queries/";
+            String relay = cluster.nodes().node("a-relay-1").url() + "/v1/queries/";
+
+            call("PUT", agent + "quick", query("quick", 2));
+            long start = System.nanoTime();
+            assertThat(read(relay + "quick").readAllBytes()).isEqualTo(data);
+            assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(1.8);
+            JsonNode traffic = call("GET", relay + "quick/traffic", "");
+            assertThat(traffic.get("link_bytes")).hasToString("{\"c>a\":2000000,\"d>c\":2000000}");
+            Map<String, Long> carried = cluster.wan().traffic().stream()
+                    .filter(link -> link.bulkBytes() > BYTES / 100)
+                    .collect(Collectors.toMap(LinkTraffic::name, LinkTraffic::bulkBytes));
+            assertThat(carried).containsOnlyKeys("c>a", "d>c");
+            assertThat(carried.values()).allMatch(bytes -> bytes >= BYTES && bytes < 1.01 * BYTES);
+
+            call("POST", agent + "quick/complete", "{\"actual\": " + traffic + "}");
+            assertThat(Launch.onCluster(folder, "usage", "--by", "link", "--csv")
+                            .expect(0))
+                    .containsPattern("\"d>c\".*,0.002000,.*,0.002000\\s");
+
+            call("PUT", agent + "slow", query("slow", 600));
+            InputStream slow = read(relay + "slow");
+            call("POST", agent + "slow/cancel", "");
+            assertThatIOException().isThrownBy(slow::readAllBytes);
+        }
+    }
+
+    private static String query(String id, int seconds) {
+        return """
+                {"id": "%s", "duration_s": %d, "lease_s": 200, "max_wait_s": 60, "compute_sites": ["a"],
+                 "inputs": [{"sites": ["d"], "gb": 0.002, "cores": 1, "allowed_sites": ["a", "c", "d"]}]}""".formatted(id, seconds);
+    }
+
+    private InputStream read(String query) throws Exception {
+        var response = http.send(
+                HttpRequest.newBuilder(URI.create(query + "/inputs/0/files/t/file"))
+                        .build(),
+                BodyHandlers.ofInputStream());
+        assertThat(response.statusCode()).isEqualTo(200);
+        return response.body();
+    }
+
+    private JsonNode call(String method, String url, String body) throws Exception {
+        var response = http.send(
+                HttpRequest.newBuilder(URI.create(url + (method.equals("PUT") ? "?timeout_s=60" : "")))
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .header("Content-Type", "application/json")
+                        .build(),
+                BodyHandlers.ofByteArray());
+        JsonNode answer = Json.parseReply(response.body(), JsonNode.class);
+        assertThat(response.statusCode()).as(answer.toString()).isEqualTo(200);
+        return answer;
+    }
+}

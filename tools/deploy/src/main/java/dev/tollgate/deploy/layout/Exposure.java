@@ -1,0 +1,52 @@
+package dev.tollgate.deploy.layout;
+
+import dev.tollgate.formats.Documents;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.transport.ExposedFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** The folders that an estate's relays serve. An estate that has this has a relay at every site. */
+public record Exposure(List<ExposedFolder> folders) {
+    public Exposure {
+        if (folders == null || folders.stream().anyMatch(Objects::isNull)) {
+            throw new InvalidInputException("folders", "is required. List each with its name, site and path.");
+        }
+        Set<String> seen = new HashSet<>();
+        for (ExposedFolder folder : folders) {
+            if (!seen.add(folder.name() + " at " + folder.site())) {
+                throw new InvalidInputException("folders", "has " + folder.name() + " at " + folder.site() + " twice.");
+            }
+        }
+    }
+
+    public static Exposure read(Path file) throws IOException {
+        return new Exposure(Documents.read(file, Exposure.class).folders.stream()
+                .map(folder -> folder.givenIn(file))
+                .toList());
+    }
+
+    public void check(Topology topology) {
+        List<String> known = topology.sites().stream().map(Site::name).toList();
+        for (ExposedFolder folder : folders) {
+            List<String> named =
+                    new ArrayList<>(Objects.requireNonNullElse(folder.allowedSites(), List.of(folder.site())));
+            named.removeAll(known);
+            if (!named.isEmpty()) {
+                throw new InvalidInputException(
+                        "--expose", "gives " + folder.name() + " the sites " + named + ", which the topology lacks.");
+            }
+        }
+    }
+
+    public List<ExposedFolder> at(String site) {
+        return folders.stream().filter(folder -> folder.site().equals(site)).toList();
+    }
+}
