@@ -17,8 +17,8 @@ record Charge(Levels levels, AvailableCapacity room, double rentS, double wallS,
     @Override
     public double cost(int resource, double amount) {
         Tuning.Curve curve = levels.curve(resource);
-        double from = Levels.fill(resource, room);
-        double to = Math.min(1, from + amount / (double) room.capacity(resource));
+        double from = levels.fill(resource, room);
+        double to = from + amount / (double) room.capacity(resource);
         double rent = levels.rent(resource);
         double wall = levels.wall(resource);
         double cost = 0;
@@ -36,7 +36,7 @@ record Charge(Levels levels, AvailableCapacity room, double rentS, double wallS,
     /** What all of the resource would cost at the price of its next unit. */
     double marginalCost(int resource) {
         Tuning.Curve curve = levels.curve(resource);
-        double fill = Levels.fill(resource, room);
+        double fill = levels.fill(resource, room);
         double rent = Math.max(0, height(curve.rentGrowth(), fill) - height(curve.rentGrowth(), curve.freeFill()));
         return rentS * levels.rent(resource) * rent + wallS * levels.wall(resource) * height(curve.wallGrowth(), fill);
     }

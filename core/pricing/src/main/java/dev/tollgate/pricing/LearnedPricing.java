@@ -133,7 +133,7 @@ public final class LearnedPricing implements Pricing, Tariff {
         if (nowS - steppedAtS >= STEP_S) {
             peers.sum(levels.remote, usualValue, nowS);
             double elapsedS = Double.isInfinite(steppedAtS) ? 0 : nowS - steppedAtS;
-            levels.advance(room, elapsedS, Math.min(elapsedS, 2 * STEP_S));
+            levels.advance(room, elapsedS, Math.min(elapsedS, 2 * STEP_S), peers.stalenessS());
             runTimes.learnFromOverdue(nowS);
             steppedAtS = nowS;
             peers.haveNews();
@@ -143,15 +143,12 @@ public final class LearnedPricing implements Pricing, Tariff {
     /** The first release cannot read these figures, so during an upgrade each cell goes by its own queries. */
     @Override
     public double[] newsFor(int cell) {
-        return estate.hasLevel(FeatureLevel.ONE) ? peers.newsFor(cell, this::notes) : NO_NEWS;
+        return estate.hasLevel(FeatureLevel.ONE) ? peers.newsFor(cell, this::notes, steppedAtS) : NO_NEWS;
     }
 
     @Override
     public void hear(int cell, double[] news, double nowS) {
-        PressureReport report = PressureReport.read(news, levels.count());
-        if (report != null) {
-            peers.hear(cell, report, nowS);
-        }
+        peers.hear(cell, news, levels.count(), nowS);
     }
 
     @Override

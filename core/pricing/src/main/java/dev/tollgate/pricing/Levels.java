@@ -16,10 +16,12 @@ final class Levels {
     final Pressure remote;
 
     private final Tuning tuning;
+    private final RemoteLoadEstimator remoteLoad;
     private Tuning.Curve[] curves = {};
 
     Levels(Tuning tuning) {
         this.tuning = tuning;
+        remoteLoad = new RemoteLoadEstimator(tuning);
         own = new Pressure(tuning);
         remote = new Pressure(tuning);
     }
@@ -28,6 +30,7 @@ final class Levels {
         curves = new Tuning.Curve[estate.resourceCount()];
         Arrays.setAll(
                 curves, index -> estate.resource(index).kind() == Resource.Kind.LINK ? tuning.link() : tuning.site());
+        remoteLoad.resize(curves.length);
         own.resize(curves.length);
         remote.resize(curves.length);
     }
@@ -62,9 +65,11 @@ final class Levels {
     }
 
     /** @param observedS for how much of the elapsed time the room stands. The rest was a pause of the process. */
-    void advance(AvailableCapacity room, double elapsedS, double observedS) {
+    void advance(AvailableCapacity room, double elapsedS, double observedS, double stalenessS) {
         own.fade(elapsedS);
         for (int resource = 0; resource < curves.length; resource++) {
+            remoteLoad.advance(
+                    resource, room, rate(resource, TRAFFIC) * stalenessS, stalenessS > 0 ? elapsedS / stalenessS : 1);
             double traffic = own.rate(resource, TRAFFIC);
             if (traffic > 0 && curves[resource].rentPerCrowding() > 0) {
                 double nearness = Math.exp(curves[resource].wallGrowth() * (fill(resource, room) - 1));
@@ -73,9 +78,11 @@ final class Levels {
         }
     }
 
-    static double fill(int resource, AvailableCapacity room) {
+    /** With what the other cells have probably done since their last news. */
+    double fill(int resource, AvailableCapacity room) {
+        double used = (double) room.used(resource) + remoteLoad.unseen(resource, room);
         long capacity = room.capacity(resource);
-        return capacity == 0 ? 0 : Math.min(1, (double) room.used(resource) / (double) capacity);
+        return capacity == 0 ? 0 : Math.max(0, Math.min(1, used / (double) capacity));
     }
 
     private double rate(int resource, Signal signal) {

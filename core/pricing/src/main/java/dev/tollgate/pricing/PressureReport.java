@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param rates by those resources, and then by {@link Signal}
  */
 record PressureReport(double usualValue, int[] resources, double[] rates) {
+    static final PressureReport EMPTY = new PressureReport(0, new int[0], new double[0]);
+
     /** The first figure. No gossip or note of the first release starts with it. */
     private static final double FORMAT = -1;
 

@@ -19,6 +19,7 @@ package dev.tollgate.pricing;
  * @param runMemoryQueries how many runs a real running time is taken over
  * @param planWeightQueries as how many runs the planned time counts
  * @param overdueMultiple a query that has run this many times longer than expected is learned from before it ends
+ * @param herdQueries a cell guesses at the others' admissions only where more than this many come before their news
  */
 record Tuning(
         Curve site,
@@ -34,7 +35,8 @@ record Tuning(
         double valueMemoryQueries,
         double runMemoryQueries,
         double planWeightQueries,
-        double overdueMultiple) {
+        double overdueMultiple,
+        double herdQueries) {
     static final Tuning DEFAULT = new Tuning(
             new Curve(0.7, 0.61, 5.2, 0.09, 0.33, 47),
             new Curve(1.1, 0, 2.7, 0.25, 0.31, 7.8),
@@ -49,7 +51,8 @@ record Tuning(
             200,
             28,
             2,
-            8);
+            8,
+            20);
 
     /**
      * The price of one kind of resource.

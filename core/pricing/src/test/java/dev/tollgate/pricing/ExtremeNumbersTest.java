@@ -59,7 +59,7 @@ class ExtremeNumbersTest {
         for (int number = 0; number < 40; number++) {
             Query query = draw.query("q" + number);
             check(query, cell.submit(query, draw.number(0, 20, 1e8)));
-            double[] news = cell.pricing.notes();
+            double[] news = cell.pricing.newsFor(1);
             if (news.length > 0 && draw.chance(0.3)) {
                 news[(int) draw.number(0, news.length / 2.0, news.length - 1)] = draw.anything();
                 cell.pricing.hear(1, news, cell.nowS);
