@@ -78,6 +78,32 @@ def test_a_submitted_query_can_be_resumed(client: Client) -> None:
     assert lease_state(client, asked) == "completed"
 
 
+def test_a_block_grows_and_keeps_what_it_has_if_it_cannot(client: Client) -> None:
+    small, large = query(cores=60), query(cores=100, lease_s=2)
+    with client.reserve(small) as reservation:
+        with pytest.raises(NotAdmitted, match="never_fits"):
+            reservation.replace(query(cores=1000))
+        assert lease_state(client, small) == "held"
+        reservation.replace(large)
+        assert lease_state(client, small) == "completed"
+        assert reservation.placement.millicores["fra"] >= 100_000
+        time.sleep(3)
+        assert reservation.down == []
+    assert lease_state(client, large) == "completed"
+
+
+def test_a_block_hears_what_is_down(nodes: Nodes) -> None:
+    agent = next(node for node in nodes if node["role"] == "agent" and node["site"] != "fra")
+    site = agent["site"]
+    asked: Query = {**query(lease_s=3), "compute_sites": [site], "inputs": [{"sites": [site], "gb": 1, "cores": 1}]}
+    home = Client([node["url"] for node in nodes if node["role"] == "agent" and node["site"] == "fra"])
+    with home.reserve(asked) as reservation, paused(agent):
+        deadline = time.monotonic() + 30
+        while not reservation.down and time.monotonic() < deadline:
+            time.sleep(0.1)
+        assert reservation.down == [site]
+
+
 def test_an_exception_cancels(client: Client) -> None:
     asked = query()
     with pytest.raises(ZeroDivisionError), client.reserve(asked):

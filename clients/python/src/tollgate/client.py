@@ -54,9 +54,7 @@ class Client:
         yield from self._hold(*self._renew(query_id, self._deadline()), on_lost)
 
     def _hold(self, record: Record, asked_at: float, on_lost: Callable[[str], None] | None) -> Iterator[Reservation]:
-        if record.placement is None or not record.may_run:
-            raise NotAdmitted(record)
-        reservation = Reservation(record, record.placement, asked_at, lambda by: self._renew(record.id, by), on_lost)
+        reservation = Reservation(record, asked_at, self._renew, self._admit, on_lost)
         ending, body = "cancel", None
         try:
             yield reservation

@@ -15,10 +15,10 @@ class _RequiredInput(TypedDict):
 class Input(_RequiredInput, total=False):
     name: str
     output_gb: float
-    days: int
     splittable: bool
     group: str
     allowed_sites: list[str]
+    days: int
 
 
 class _RequiredQuery(TypedDict):
@@ -37,6 +37,7 @@ class Query(_RequiredQuery, total=False):
     lease_s: float
     compute_sites: list[str]
     single_site: bool
+    replaces: str
 
 
 class Actual(TypedDict, total=False):
@@ -44,6 +45,7 @@ class Actual(TypedDict, total=False):
 
     gb: float
     core_s: float
+    link_bytes: dict[str, int]
 
 
 @dataclass(frozen=True)
@@ -108,6 +110,11 @@ class Record:
     def may_run(self) -> bool:
         """Whether the lease was held when the cluster answered."""
         return self.lease_state == "held"
+
+    @property
+    def down(self) -> list[str]:
+        """The placement's sites and links that have stopped answering."""
+        return list(self.json.get("lease", {}).get("down", []))
 
     @staticmethod
     def from_json(body: dict[str, Any]) -> Record:

@@ -5,11 +5,12 @@ import threading
 import time
 from collections.abc import Callable
 
-from .errors import LeaseLost, TollgateError
-from .model import Actual, Placement, Record
+from .errors import LeaseLost, NotAdmitted, TollgateError
+from .model import Actual, Query, Record
 
-# Asks for a renewal by a deadline, and returns the record and when the request that got it was sent.
-Renew = Callable[[float], tuple[Record, float]]
+# Each returns a record, and when the request that got it was sent. A renewal has an ID and a deadline.
+Renew = Callable[[str, float], tuple[Record, float]]
+Admit = Callable[[Query], tuple[Record, float]]
 
 LEAST_GAP_S = 0.1
 
@@ -18,17 +19,18 @@ class Reservation:
     """Made by `Client.reserve`. Set `actual` before the block ends to report what the query used."""
 
     def __init__(
-        self, record: Record, placement: Placement, asked_at: float, renew: Renew, on_lost: Callable[[str], None] | None
+        self, record: Record, asked_at: float, renew: Renew, admit: Admit, on_lost: Callable[[str], None] | None
     ) -> None:
-        self.id = record.id
-        self.placement = placement
+        self._take(record, asked_at)
         self.actual: Actual | None = None
         self.lost = threading.Event()
         self._why_lost = "The lease could not be renewed in time."
-        self._promised_until = asked_at + record.remaining_s
         self._renew = renew
+        self._admit = admit
         self._on_lost = on_lost
         self._ended = threading.Event()
+        self._changed = threading.Condition()
+        self._replacing = False
         threading.Thread(target=self._keep, name=f"tollgate {self.id}", daemon=True).start()
 
     @property
@@ -47,12 +49,44 @@ class Reservation:
         if not self.may_run:
             raise LeaseLost(self._why_lost)
 
+    def replace(self, query: Query) -> None:
+        """Moves, grows or shrinks: reserves the query, which needs a new ID, in place of this one.
+
+        `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is still held.
+        """
+        self.check()
+        self._replacing = True
+        try:
+            record, asked_at = self._admit({**query, "replaces": self.id})
+            with self._changed:
+                self._take(record, asked_at)
+        finally:
+            with self._changed:
+                self._replacing = False
+                self._changed.notify()
+
     def stop_renewing(self) -> None:
-        self._ended.set()
+        with self._changed:
+            self._ended.set()
+            self._changed.notify()
+
+    def _take(self, record: Record, asked_at: float) -> None:
+        if record.placement is None or not record.may_run:
+            raise NotAdmitted(record)
+        self.id = record.id
+        self.placement = record.placement
+        # The placement's sites and links that did not answer, as of the last renewal.
+        self.down = record.down
+        self._promised_until = asked_at + record.remaining_s
 
     def _keep(self) -> None:
-        # Two thirds of the promise are left for retries.
-        while not self._ended.wait(min(self.remaining_s, max(LEAST_GAP_S, self.remaining_s / 3))):
+        while True:
+            with self._changed:
+                # Two thirds of the promise are left for retries.
+                if not self._ended.is_set():
+                    self._changed.wait(min(self.remaining_s, max(LEAST_GAP_S, self.remaining_s / 3)))
+            if self._ended.is_set():
+                return
             if not (self.may_run and self._renew_once()):
                 self._lose()
                 return
@@ -60,14 +94,19 @@ class Reservation:
     def _renew_once(self) -> bool:
         """Returns whether the lease may still be held. A failure takes back nothing that was promised."""
         try:
-            record, asked_at = self._renew(self._promised_until)
+            record, asked_at = self._renew(self.id, self._promised_until)
         except TollgateError as fault:
             logging.getLogger(__package__).warning("%s could not be renewed: %s", self.id, fault)
             return True
-        if not record.may_run:
-            self._why_lost = f"The lease has ended: {record.lease_state}."
-        elif self.may_run:
-            self._promised_until = max(self._promised_until, asked_at + record.remaining_s)
+        with self._changed:
+            # A renewal can hear of a replacement before its submit does.
+            if record.id != self.id or (self._replacing and record.lease_state == "completed"):
+                return True
+            if not record.may_run:
+                self._why_lost = f"The lease has ended: {record.lease_state}."
+            elif self.may_run:
+                self._promised_until = max(self._promised_until, asked_at + record.remaining_s)
+                self.down = record.down
         return record.may_run
 
     def _lose(self) -> None:

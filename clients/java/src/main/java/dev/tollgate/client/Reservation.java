@@ -1,5 +1,9 @@
 package dev.tollgate.client;
 
+import java.util.function.Consumer;
+import java.util.List;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Placement;
@@ -17,6 +21,10 @@ public final class Reservation implements AutoCloseable {
     private final CompletableFuture<String> lost = new CompletableFuture<>();
     private volatile QueryRecord record;
     private volatile long promisedUntilUs;
+    private volatile Consumer<List<String>> onDown = down -> {};
+
+    /** Whether the latest {@link #replace} was admitted. */
+    private volatile CompletableFuture<Boolean> replaced = CompletableFuture.completedFuture(false);
 
     /** The client's only hold on it, so that an ended reservation does not stay in memory until its renewal is due. */
     final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
@@ -76,6 +84,42 @@ public final class Reservation implements AutoCloseable {
         return lost.copy();
     }
 
+    /** The placement's sites and links that did not answer, as of the last renewal. The lease is still held. */
+    public List<String> down() {
+        Lease lease = record.lease();
+        return lease == null ? List.of() : lease.down();
+    }
+
+    /** Sets what is called, on the client's thread, with {@link #down} whenever a renewal changes it. */
+    public void onDown(Consumer<List<String>> listener) {
+        onDown = listener;
+    }
+
+    /**
+     * Moves, grows or shrinks: reserves {@code next}, which needs a new ID, in place of this query. If that is admitted,
+     * this one has ended, and is not reported as lost. If it is rejected, this one is still held.
+     */
+    public CompletableFuture<Reservation> replace(Query next) {
+        if (!own) {
+            throw new IllegalStateException(id() + " is another holder's.");
+        }
+        CompletableFuture<Reservation> answer = new CompletableFuture<>();
+        replaced = answer.handle((other, fault) -> fault == null && other.mayRun());
+        var unused = client.reserve(next.withReplaces(id())).whenComplete((other, fault) -> {
+            if (fault != null) {
+                answer.completeExceptionally(fault);
+                return;
+            }
+            if (other.mayRun()) {
+                abandon();
+            }
+            if (!answer.complete(other)) {
+                var unusedCancel = other.cancel();
+            }
+        });
+        return answer;
+    }
+
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
         whileKept.set(null);
         return own && record.mayRun() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
@@ -113,12 +157,23 @@ public final class Reservation implements AutoCloseable {
             promisedUntilUs =
                     Math.max(promisedUntilUs, askedUs + (long) (latest.lease().remainingS() * 1e6));
         }
+        List<String> before = down();
         record = latest;
+        if (latest.mayRun() && !before.equals(down())) {
+            // A listener that throws must not end the renewals.
+            var unused = CompletableFuture.completedFuture(down()).thenAccept(onDown);
+        }
     }
 
     void lose(String why) {
         if (whileKept.getAndSet(null) != null) {
-            lost.complete(why);
+            // A renewal can hear of a replacement before its submit does.
+            boolean completed = record.lease() != null && record.lease().state() == Lease.State.COMPLETED;
+            var unused = (completed ? replaced : CompletableFuture.completedFuture(false)).thenAccept(ownWish -> {
+                if (!ownWish) {
+                    lost.complete(why);
+                }
+            });
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tollgate.client;
 
+import java.util.concurrent.TimeUnit;
+import io.vertx.core.dns.AddressResolverOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Json;
@@ -32,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class TollgateClient implements AutoCloseable {
     /** All clients of a process share these daemon threads, and each client keeps to one of them. */
     private static final Vertx LOOPS = Vertx.vertx(new VertxOptions()
+            // Otherwise a host that moves is never found again.
+            .setAddressResolverOptions(new AddressResolverOptions()
+                    .setHostsRefreshPeriodUnit(TimeUnit.SECONDS)
+                    .setHostsRefreshPeriod(1)
+                    .setCacheMaxTimeToLive(30))
             .setUseDaemonThread(true)
             .setEventLoopPoolSize(Math.min(8, Runtime.getRuntime().availableProcessors()))
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));

@@ -132,6 +132,30 @@ class LeaseTest extends ClientRig {
     }
 
     @Test
+    void theHolderHearsWhatIsDownAndKeepsItsLease() {
+        first.script = (op, id) -> op.equals("submit")
+                ? FakeNode.held(id, 3)
+                : FakeNode.record(200, id, new Lease(Lease.State.HELD, 30, List.of("a")));
+        Reservation reservation = client().blocking().reserve(query("q").withLeaseS(3));
+        CompletableFuture<List<String>> heard = new CompletableFuture<>();
+        reservation.onDown(heard::complete);
+        assertThat(heard.join()).isEqualTo(reservation.down()).containsExactly("a");
+        assertThat(reservation.mayRun()).isTrue();
+    }
+
+    @Test
+    void aReplacedLeaseIsNotLostEvenIfItsRenewalHearsFirst() {
+        first.script = (op, id) -> op.equals("renew") && id.equals("old")
+                ? FakeNode.record(409, id, new Lease(Lease.State.COMPLETED, 0))
+                : id.equals("new") ? FakeNode.after(1500, FakeNode.held(id, 60)) : FakeNode.held(id, 3);
+        Reservation old = client().blocking().reserve(query("old").withLeaseS(3));
+        assertThat(old.replace(query("new")).join().mayRun()).isTrue();
+        assertThat(recorded).anyMatch(sent -> sent.query() != null && "old".equals(sent.query().replaces()));
+        assertThat(old.mayRun()).isFalse();
+        assertThat(old.lost()).isNotDone();
+    }
+
+    @Test
     void closingTheClientLosesItsLeases() {
         TollgateClient client = client();
         Reservation reservation = client.blocking().reserve(query("q"));

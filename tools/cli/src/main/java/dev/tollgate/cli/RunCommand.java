@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import java.nio.file.StandardCopyOption;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
@@ -95,9 +96,11 @@ final class RunCommand extends ClientCommand {
 
     private int run(Reservation reservation, Query query) throws IOException, InterruptedException {
         Path placement = Files.createTempFile("tollgate-placement", ".json");
+        Path down = Files.createTempFile("tollgate-down", ".txt");
         boolean completed = false;
         try {
-            Process process = start(reservation, placement);
+            reservation.onDown(resources -> passOn(resources, down));
+            Process process = start(reservation, placement, down);
             try (Watchdog watchdog = Watchdog.over(process, reservation.remaining())) {
                 completed = supervise(process, watchdog, reservation, query);
             }
@@ -108,12 +111,24 @@ final class RunCommand extends ClientCommand {
             complain(String.valueOf(cannotStart.getMessage()));
             return CANNOT_START;
         } finally {
+            reservation.onDown(resources -> {});
             Files.deleteIfExists(placement);
+            Files.deleteIfExists(down);
             release(completed ? reservation.complete(null) : reservation.cancel());
         }
     }
 
-    private Process start(Reservation reservation, Path placementFile) throws IOException {
+    private void passOn(List<String> down, Path file) {
+        complain(down.isEmpty() ? "All of the placement answers again." : "Down in the placement: " + String.join(", ", down));
+        try {
+            Path fresh = Files.write(Files.createTempFile(file.getParent(), "tollgate-down", ".txt"), down);
+            Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException fault) {
+            complain("Cannot tell the command: " + fault.getMessage());
+        }
+    }
+
+    private Process start(Reservation reservation, Path placementFile, Path downFile) throws IOException {
         String placement = Json.text(reservation.placement());
         Files.writeString(placementFile, placement);
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
@@ -121,6 +136,7 @@ final class RunCommand extends ClientCommand {
         environment.put("TOLLGATE_QUERY_ID", reservation.id());
         environment.put("TOLLGATE_SITES", String.join(",", Wording.sites(reservation.placement())));
         environment.put("TOLLGATE_PLACEMENT_FILE", placementFile.toString());
+        environment.put("TOLLGATE_DOWN_FILE", downFile.toString());
         environment.compute(
                 "TOLLGATE_PLACEMENT", (name, old) -> placement.length() <= LONGEST_VARIABLE ? placement : null);
         return builder.start();
@@ -134,7 +150,8 @@ final class RunCommand extends ClientCommand {
         for (int turn = 0; !process.waitFor(WATCH_MS, TimeUnit.MILLISECONDS); turn++) {
             Duration left = reservation.remaining();
             if (interrupted.isDone() || left.compareTo(grace) < 0) {
-                String why = reservation.lost().getNow("The lease is running out, and cannot be renewed.");
+                // The reason comes a moment after the lease has ended.
+                String why = reservation.lost().completeOnTimeout("The lease is running out, and cannot be renewed.", left.isZero() ? 4 * WATCH_MS : 0, TimeUnit.MILLISECONDS).join();
                 complain((interrupted.isDone() ? "Interrupted." : why) + " Stopping the command.");
                 family.stop(
                         Collections.min(List.of(grace, left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS))));

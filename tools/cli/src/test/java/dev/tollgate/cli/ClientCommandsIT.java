@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.model.Decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -112,6 +113,24 @@ class ClientCommandsIT {
         } finally {
             family.forEach(ProcessHandle::destroyForcibly);
         }
+    }
+
+    @Test
+    void runTellsTheCommandWhatIsDown() throws Exception {
+        Path query = Files.writeString(
+                folder.resolve("down.yaml"),
+                "{id: down@a, duration_s: 60, lease_s: 6, compute_sites: [b], inputs: [{sites: [b], gb: 1, cores: 1}]}");
+        Launch run = tollgate(
+                "run", query, "--", "sh", "-c", "echo started; until grep -qx b \"$TOLLGATE_DOWN_FILE\"; do sleep 0.1; done");
+        run.awaitOutput("started");
+        cluster.pause("b-agent-1");
+        try {
+            assertThat(run.expect(0)).contains("Down in the placement: b");
+        } finally {
+            cluster.resume("b-agent-1");
+        }
+        Query atB = Query.of("probe@a", 1, List.of(Input.of(List.of("b"), 1, 1)));
+        Poll.until(Duration.ofSeconds(30), () -> client.quote(atB) instanceof Decision.Admission);
     }
 
     @Test
