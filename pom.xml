@@ -20,6 +20,8 @@
     <module>runtime/relay</module>
     <module>runtime/worker</module>
     <module>clients/java</module>
+    <module>clients/java-standalone</module>
+    <module>integrations/sizing</module>
     <module>integrations/trino</module>
     <module>tools/cli</module>
     <module>tools/analysis</module>
@@ -215,6 +217,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- The Spark extension. See docs/spark.md. -->
+      <id>spark</id>
+      <modules>
+        <module>integrations/spark</module>
+      </modules>
+    </profile>
     <profile>
       <!-- The formatter, the linter and the null check. -Dquick leaves them out. -->
       <id>checks</id>

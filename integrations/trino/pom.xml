@@ -21,5 +21,10 @@
       <artifactId>tollgate-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tollgate</groupId>
+      <artifactId>tollgate-sizing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

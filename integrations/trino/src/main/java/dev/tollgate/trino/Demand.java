@@ -1,5 +1,7 @@
 package dev.tollgate.trino;
 
+import org.jspecify.annotations.Nullable;
+import dev.tollgate.sizing.Usage;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
@@ -11,14 +13,21 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Works out what a statement asks of Tollgate. */
-record Demand(RouterConfig config, Catalog catalog) {
+record Demand(RouterConfig config, Catalog catalog, Learner learner) {
+    private static final double MAX_DURATION_S = 86_400;
+
+    /** {@code readShare} is how much of its tables it reads. */
+    private record Size(double cores, double durationS, double readShare) {}
+
     /** {@code sites} are those whose clusters can take it. */
     Query query(String id, Statement statement, List<String> sites) {
         SortedMap<String, Double> tables = statement.touchesOnlyMetadata() ? new TreeMap<>() : tables(statement);
         List<String> able = tables.isEmpty() ? servingMetadata(statement, sites) : sites;
+        double gb = tables.values().stream().mapToDouble(Double::doubleValue).sum();
+        Size size = size(gb, learner.expect(id, statement, gb));
         return new Query(
                 id,
-                config.durationS(),
+                size.durationS(),
                 1,
                 statement.user(),
                 Map.of("engine", "trino", "statement", statement.type()),
@@ -28,7 +37,22 @@ record Demand(RouterConfig config, Catalog catalog) {
                 config.leaseS(),
                 able,
                 true,
-                tables.isEmpty() ? List.of(Input.of(able, 0, config.minCores())) : inputs(tables));
+                tables.isEmpty() ? List.of(Input.of(able, 0, size.cores())) : inputs(tables, gb, size));
+    }
+
+    /** A learned time is never so short that it asks more of a link than a new statement would. */
+    private Size size(double gb, @Nullable Usage learned) {
+        if (learned == null) {
+            return new Size(withinLimits(gb * config.coresPerGb()), config.durationS(), 1);
+        }
+        double seconds = Math.min(MAX_DURATION_S, Math.max(1, learned.seconds()));
+        double readShare = gb == 0 ? 0 : Math.min(1, learned.movedGb() / gb);
+        return new Size(
+                withinLimits(learned.coreS() / seconds), Math.max(seconds, readShare * config.durationS()), readShare);
+    }
+
+    private double withinLimits(double cores) {
+        return Math.min(config.maxCores(), Math.max(config.minCores(), cores));
     }
 
     /** A cluster outside a table's {@code allowed_sites} may not know it, and must not read even its statistics. */
@@ -72,13 +96,11 @@ record Demand(RouterConfig config, Catalog catalog) {
         return catalog.gb(table);
     }
 
-    private List<Input> inputs(SortedMap<String, Double> tables) {
-        double gb = tables.values().stream().mapToDouble(Double::doubleValue).sum();
-        double cores = Math.min(config.maxCores(), Math.max(config.minCores(), gb * config.coresPerGb()));
+    private List<Input> inputs(SortedMap<String, Double> tables, double gb, Size size) {
         List<Input> inputs = new ArrayList<>();
         tables.forEach((name, tableGb) -> {
             double share = gb == 0 ? 1.0 / tables.size() : tableGb / gb;
-            inputs.addAll(catalog.inputs(name, null, tableGb, share * cores, 0));
+            inputs.addAll(catalog.inputs(name, null, tableGb * size.readShare(), share * size.cores(), 0));
         });
         return inputs;
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * that shares its name with a WITH query. The gateway has parsed the SQL, so a pass over its words is enough.
  */
 final class OmittedTables {
-    private static final Pattern TOKEN =
+    static final Pattern TOKEN =
             Pattern.compile("--[^\\r\\n]*+|/\\*.*?\\*/|'[^']*+'|(?:\"[^\"]*+\")++|\\w++|\\S", Pattern.DOTALL);
     private static final Set<String> BEFORE_TABLE = Set.of("from", "join", "table", "using");
     private static final Set<String> BEFORE_DEFINITION = Set.of("with", "recursive", ",");

@@ -1,5 +1,6 @@
 package dev.tollgate.trino;
 
+import dev.tollgate.sizing.Sizes;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -61,6 +62,7 @@ final class Router {
     private final RouterConfig config;
     private final Supplier<Catalog> catalog;
     private final Leases leases;
+    private final Learner learner;
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
 
@@ -68,11 +70,12 @@ final class Router {
             RouterConfig config,
             Supplier<Catalog> catalog,
             Leases leases,
-            StartGate gate,
+            Sizes sizes, StartGate gate,
             Map<String, SiteWatch> watches) {
         this.config = config;
         this.catalog = catalog;
         this.leases = leases;
+        learner = new Learner(sizes);
         this.gate = gate;
         this.watches = watches;
     }
@@ -102,7 +105,11 @@ final class Router {
         if (event.has("endTime") && isOwnId(id)) {
             String user = event.path("context").path("user").asText();
             watches.values().forEach(watch -> watch.ended(id, user));
-            leases.complete(id, actual(event.path("statistics")));
+            JsonNode statistics = event.path("statistics");
+            Actual actual = actual(statistics);
+            leases.complete(id, actual);
+            boolean finished = event.path("metadata").path("queryState").asText().equals("FINISHED");
+            learner.ended(id, finished, actual, seconds(statistics.path("wallTime")));
         }
     }
 
@@ -127,7 +134,7 @@ final class Router {
         String id = "trino-" + UUID.randomUUID() + (config.site() == null ? "" : "@" + config.site());
         Statement statement = Statement.of(request);
         List<String> able = statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites;
-        Query query = new Demand(config, catalog.get()).query(id, statement, able);
+        Query query = new Demand(config, catalog.get(), learner).query(id, statement, able);
         return leases.capacities()
                 .thenCompose(capacities -> gate.enter(capacities.share(query.cores(), able))
                         .thenCompose(pass -> admit(query, sites, capacities, pass)));
@@ -206,10 +213,11 @@ final class Router {
     }
 
     private static Actual actual(JsonNode statistics) {
-        JsonNode cpu = statistics.path("cpuTime");
         JsonNode bytes = statistics.path("physicalInputBytes");
-        return new Actual(
-                bytes.isNumber() ? bytes.asDouble() / 1e9 : null,
-                cpu.isTextual() ? Duration.parse(cpu.asText()).toMillis() / 1e3 : cpu.asDouble());
+        return new Actual(bytes.isNumber() ? bytes.asDouble() / 1e9 : null, seconds(statistics.path("cpuTime")));
+    }
+
+    private static double seconds(JsonNode time) {
+        return time.isTextual() ? Duration.parse(time.asText()).toMillis() / 1e3 : time.asDouble();
     }
 }

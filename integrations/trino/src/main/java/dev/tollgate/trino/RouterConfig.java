@@ -30,7 +30,8 @@ public record RouterConfig(
         double maxWaitS,
         double leaseS,
         double startTimeoutS,
-        boolean sharedSpooling) {
+        boolean sharedSpooling,
+        @Nullable String sizesFile) {
     /** Every caller must show a certificate from the authority. */
     public record Security(String authority, String certificate, String key) {
         public Security {
@@ -91,7 +92,8 @@ public record RouterConfig(
             @Nullable Double maxWaitS,
             @Nullable Double leaseS,
             @Nullable Double startTimeoutS,
-            @Nullable Boolean sharedSpooling) {
+            @Nullable Boolean sharedSpooling,
+            @Nullable String sizesFile) {
         return new RouterConfig(
                 Address.parse("listen", listen),
                 Require.present("security", security),
@@ -106,6 +108,7 @@ public record RouterConfig(
                 requireNonNullElse(leaseS, 60.0),
                 // By default Trino lets a client start its query up to 5 minutes after posting it.
                 requireNonNullElse(startTimeoutS, 330.0),
-                requireNonNullElse(sharedSpooling, false));
+                requireNonNullElse(sharedSpooling, false),
+                sizesFile);
     }
 }

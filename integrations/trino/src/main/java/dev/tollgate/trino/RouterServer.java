@@ -1,5 +1,8 @@
 package dev.tollgate.trino;
 
+import java.util.concurrent.TimeUnit;
+import io.vertx.core.dns.AddressResolverOptions;
+import dev.tollgate.sizing.Sizes;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tollgate.client.TollgateClient;
@@ -43,6 +46,11 @@ public final class RouterServer implements AutoCloseable {
     private static final int HURRY_MS = 100;
 
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            // Otherwise a host that moves is never found again.
+            .setAddressResolverOptions(new AddressResolverOptions()
+                    .setHostsRefreshPeriodUnit(TimeUnit.SECONDS)
+                    .setHostsRefreshPeriod(1)
+                    .setCacheMaxTimeToLive(30))
             .setEventLoopPoolSize(2)
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
 
@@ -76,7 +84,8 @@ public final class RouterServer implements AutoCloseable {
             watches.put(
                     cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, System::nanoTime));
         }
-        Router router = new Router(config, catalog, leases, gate, watches);
+        Sizes sizes = new Sizes(config.sizesFile() == null ? null : folder.resolve(config.sizesFile()));
+        Router router = new Router(config, catalog, leases, sizes, gate, watches);
         try {
             vertx.createHttpServer(options(config.security(), folder))
                     .requestHandler(request -> handle(router, request))

@@ -1,5 +1,11 @@
 package dev.tollgate.trino;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.regex.MatchResult;
+import java.util.UUID;
+import java.util.TreeSet;
+import java.util.Locale;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.model.Query;
 import java.util.ArrayList;
@@ -69,6 +75,18 @@ record Statement(
                 || (transactionId != null
                         && !transactionId.isBlank()
                         && !transactionId.strip().equalsIgnoreCase("NONE"));
+    }
+
+    /** A digest that is the same for statements that differ only in constants, case, spacing and comments. */
+    String shape() {
+        String words = OmittedTables.TOKEN
+                .matcher(sql.toLowerCase(Locale.ROOT))
+                .results()
+                .map(MatchResult::group)
+                .filter(token -> !token.startsWith("--") && !token.startsWith("/*") && !token.equals(","))
+                .filter(token -> !token.startsWith("'") && !Character.isDigit(token.charAt(0)))
+                .collect(Collectors.joining(" "));
+        return UUID.nameUUIDFromBytes((new TreeSet<>(tables) + words).getBytes(StandardCharsets.UTF_8)).toString();
     }
 
     /** Types that are not listed may work on data, so a new one is charged for its tables. */

@@ -1,5 +1,6 @@
 package dev.tollgate.trino;
 
+import dev.tollgate.sizing.Sizes;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Documents;
@@ -97,7 +98,7 @@ final class Bench {
         leases.renewed.clear();
         gate = new StartGate(List.of("fra", "iad"), () -> nanos);
         watches = Map.of("fra", watch("fra", fra), "iad", watch("iad", iad));
-        router = new Router(parse(CONFIG, RouterConfig.class), () -> CATALOG, leases, gate, watches);
+        router = new Router(parse(CONFIG, RouterConfig.class), () -> CATALOG, leases, new Sizes(null), gate, watches);
         pass(1);
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.trino;
 
+import java.util.Locale;
 import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -99,6 +100,42 @@ class RouterTest {
                         .join()
                         .routingGroup())
                 .endsWith("iad");
+    }
+
+    @Test
+    void aStatementAsksForWhatLikeOnesUsed() {
+        String sql = "SELECT * FROM orders WHERE day IN (%s) AND name = '%s'";
+        end(sql.formatted("1", "a"), "FAILED", 1, 1);
+        assertThat(bench.leases.asked.get(0).cores()).isEqualTo(6);
+        end(sql.formatted("1", "a"), "FINISHED", 400, 20);
+        assertThat(bench.leases.asked.get(1).cores()).isEqualTo(6);
+
+        bench.route(request("Query", sql.formatted("2, 3", "b").toLowerCase(Locale.ROOT), "hive.sales.orders"));
+        Query like = bench.leases.asked.get(2);
+        assertThat(like.cores()).isEqualTo(20);
+        assertThat(like.durationS()).isEqualTo(20);
+        assertThat(like.inputs().get(0).gb()).isEqualTo(3);
+
+        bench.route(request("Query", "SELECT max(day) FROM orders", "hive.sales.orders"));
+        assertThat(bench.leases.asked.get(3).cores()).isEqualTo(6);
+    }
+
+    @Test
+    void aQuickStatementAsksNoMoreOfALinkThanANewOne() {
+        end("TABLE orders", "FINISHED", 1, 0.1);
+        bench.route(request("Query", "TABLE orders", "hive.sales.orders"));
+        Query like = bench.leases.asked.get(1);
+        assertThat(like.inputs().get(0).gb() / like.durationS()).isEqualTo(30.0 / 60);
+    }
+
+    /** Runs a statement that reads 3 of the table's 30 GB. */
+    private void end(String sql, String state, double cpuS, double wallS) {
+        String id = bench.route(request("Query", sql, "hive.sales.orders")).externalHeaders().get(Router.TRACE_TOKEN);
+        ObjectNode event = Bench.MAPPER.createObjectNode().put("endTime", "2026-01-01T00:00:00Z");
+        event.putObject("context").put("traceToken", id);
+        event.putObject("metadata").put("queryState", state);
+        event.putObject("statistics").put("cpuTime", cpuS).put("wallTime", wallS).put("physicalInputBytes", 3e9);
+        bench.router.event(event);
     }
 
     @Test

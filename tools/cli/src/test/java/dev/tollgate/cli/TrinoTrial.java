@@ -128,6 +128,16 @@ class TrinoTrial {
     }
 
     @Test
+    void aLikeStatementAsksForWhatTheFirstUsed() throws Exception {
+        String sql = "SELECT max(comment) FROM tpch.sf100.nation WHERE nationkey > ";
+        Seen first = trino.find(trino.untilEnd(trino.submit(sql + 1)));
+        awaitLease(first, Lease.State.COMPLETED);
+        Seen second = trino.find(trino.untilEnd(trino.submit(sql + 2)));
+        assertThat(admission(first).query().cores()).isEqualTo(6);
+        assertThat(admission(second).query().cores()).isLessThan(3);
+    }
+
+    @Test
     void aTransactionStaysAtOneCluster() throws Exception {
         // The second statement would be cheapest at iad.
         assertThat(rig.analyst("START TRANSACTION; SELECT count(*) FROM tpch.sf300.nation; COMMIT")
