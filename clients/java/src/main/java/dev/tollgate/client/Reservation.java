@@ -1,17 +1,17 @@
 package dev.tollgate.client;
 
-import java.util.function.Consumer;
-import java.util.List;
-import dev.tollgate.model.Query;
-import dev.tollgate.model.Lease;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */

@@ -1,7 +1,5 @@
 package dev.tollgate.client;
 
-import java.util.concurrent.TimeUnit;
-import io.vertx.core.dns.AddressResolverOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Json;
@@ -18,11 +16,13 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 

@@ -150,7 +150,9 @@ class LeaseTest extends ClientRig {
                 : id.equals("new") ? FakeNode.after(1500, FakeNode.held(id, 60)) : FakeNode.held(id, 3);
         Reservation old = client().blocking().reserve(query("old").withLeaseS(3));
         assertThat(old.replace(query("new")).join().mayRun()).isTrue();
-        assertThat(recorded).anyMatch(sent -> sent.query() != null && "old".equals(sent.query().replaces()));
+        assertThat(recorded)
+                .anyMatch(sent ->
+                        sent.query() != null && "old".equals(sent.query().replaces()));
         assertThat(old.mayRun()).isFalse();
         assertThat(old.lost()).isNotDone();
     }

@@ -78,7 +78,8 @@ final class RunFile {
 
     private static String line(Run run) {
         Usage used = run.used();
-        return run.shape() + " " + run.inputGb() + " " + used.coreS() + " " + used.seconds() + " " + used.movedGb() + ";\n";
+        return run.shape() + " " + run.inputGb() + " " + used.coreS() + " " + used.seconds() + " " + used.movedGb()
+                + ";\n";
     }
 
     private void warn(Exception fault) {

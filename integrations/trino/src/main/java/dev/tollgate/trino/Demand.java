@@ -1,16 +1,16 @@
 package dev.tollgate.trino;
 
-import org.jspecify.annotations.Nullable;
-import dev.tollgate.sizing.Usage;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.sizing.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out what a statement asks of Tollgate. */
 record Demand(RouterConfig config, Catalog catalog, Learner learner) {

@@ -1,6 +1,5 @@
 package dev.tollgate.trino;
 
-import dev.tollgate.sizing.Sizes;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.sizing.Sizes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +70,8 @@ final class Router {
             RouterConfig config,
             Supplier<Catalog> catalog,
             Leases leases,
-            Sizes sizes, StartGate gate,
+            Sizes sizes,
+            StartGate gate,
             Map<String, SiteWatch> watches) {
         this.config = config;
         this.catalog = catalog;
@@ -108,7 +109,8 @@ final class Router {
             JsonNode statistics = event.path("statistics");
             Actual actual = actual(statistics);
             leases.complete(id, actual);
-            boolean finished = event.path("metadata").path("queryState").asText().equals("FINISHED");
+            boolean finished =
+                    event.path("metadata").path("queryState").asText().equals("FINISHED");
             learner.ended(id, finished, actual, seconds(statistics.path("wallTime")));
         }
     }

@@ -1,16 +1,16 @@
 package dev.tollgate.trino;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
-import java.util.regex.MatchResult;
-import java.util.UUID;
-import java.util.TreeSet;
-import java.util.Locale;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.model.Query;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +86,8 @@ record Statement(
                 .filter(token -> !token.startsWith("--") && !token.startsWith("/*") && !token.equals(","))
                 .filter(token -> !token.startsWith("'") && !Character.isDigit(token.charAt(0)))
                 .collect(Collectors.joining(" "));
-        return UUID.nameUUIDFromBytes((new TreeSet<>(tables) + words).getBytes(StandardCharsets.UTF_8)).toString();
+        return UUID.nameUUIDFromBytes((new TreeSet<>(tables) + words).getBytes(StandardCharsets.UTF_8))
+                .toString();
     }
 
     /** Types that are not listed may work on data, so a new one is charged for its tables. */

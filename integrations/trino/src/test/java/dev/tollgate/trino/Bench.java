@@ -1,10 +1,10 @@
 package dev.tollgate.trino;
 
-import dev.tollgate.sizing.Sizes;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Catalog;
+import dev.tollgate.sizing.Sizes;
 import dev.tollgate.trino.Coordinator.Listed;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.tollgate.trino;
 
-import java.util.Locale;
 import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -130,11 +130,16 @@ class RouterTest {
 
     /** Runs a statement that reads 3 of the table's 30 GB. */
     private void end(String sql, String state, double cpuS, double wallS) {
-        String id = bench.route(request("Query", sql, "hive.sales.orders")).externalHeaders().get(Router.TRACE_TOKEN);
+        String id = bench.route(request("Query", sql, "hive.sales.orders"))
+                .externalHeaders()
+                .get(Router.TRACE_TOKEN);
         ObjectNode event = Bench.MAPPER.createObjectNode().put("endTime", "2026-01-01T00:00:00Z");
         event.putObject("context").put("traceToken", id);
         event.putObject("metadata").put("queryState", state);
-        event.putObject("statistics").put("cpuTime", cpuS).put("wallTime", wallS).put("physicalInputBytes", 3e9);
+        event.putObject("statistics")
+                .put("cpuTime", cpuS)
+                .put("wallTime", wallS)
+                .put("physicalInputBytes", 3e9);
         bench.router.event(event);
     }
 

@@ -1,6 +1,5 @@
 package dev.tollgate.cli;
 
-import java.nio.file.StandardCopyOption;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
@@ -11,6 +10,7 @@ import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -119,7 +119,10 @@ final class RunCommand extends ClientCommand {
     }
 
     private void passOn(List<String> down, Path file) {
-        complain(down.isEmpty() ? "All of the placement answers again." : "Down in the placement: " + String.join(", ", down));
+        complain(
+                down.isEmpty()
+                        ? "All of the placement answers again."
+                        : "Down in the placement: " + String.join(", ", down));
         try {
             Path fresh = Files.write(Files.createTempFile(file.getParent(), "tollgate-down", ".txt"), down);
             Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
@@ -151,7 +154,13 @@ final class RunCommand extends ClientCommand {
             Duration left = reservation.remaining();
             if (interrupted.isDone() || left.compareTo(grace) < 0) {
                 // The reason comes a moment after the lease has ended.
-                String why = reservation.lost().completeOnTimeout("The lease is running out, and cannot be renewed.", left.isZero() ? 4 * WATCH_MS : 0, TimeUnit.MILLISECONDS).join();
+                String why = reservation
+                        .lost()
+                        .completeOnTimeout(
+                                "The lease is running out, and cannot be renewed.",
+                                left.isZero() ? 4 * WATCH_MS : 0,
+                                TimeUnit.MILLISECONDS)
+                        .join();
                 complain((interrupted.isDone() ? "Interrupted." : why) + " Stopping the command.");
                 family.stop(
                         Collections.min(List.of(grace, left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS))));

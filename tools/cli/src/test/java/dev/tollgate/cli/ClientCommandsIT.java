@@ -1,6 +1,5 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.model.Decision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
@@ -121,7 +121,12 @@ class ClientCommandsIT {
                 folder.resolve("down.yaml"),
                 "{id: down@a, duration_s: 60, lease_s: 6, compute_sites: [b], inputs: [{sites: [b], gb: 1, cores: 1}]}");
         Launch run = tollgate(
-                "run", query, "--", "sh", "-c", "echo started; until grep -qx b \"$TOLLGATE_DOWN_FILE\"; do sleep 0.1; done");
+                "run",
+                query,
+                "--",
+                "sh",
+                "-c",
+                "echo started; until grep -qx b \"$TOLLGATE_DOWN_FILE\"; do sleep 0.1; done");
         run.awaitOutput("started");
         cluster.pause("b-agent-1");
         try {

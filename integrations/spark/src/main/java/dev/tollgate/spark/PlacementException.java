@@ -1,0 +1,14 @@
+package dev.tollgate.spark;
+
+/** Why a query may not run, or had to stop, in words for the analyst who sent it. */
+public final class PlacementException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    PlacementException(String message) {
+        super(message);
+    }
+
+    PlacementException(String message, Throwable cause) {
+        super(message, cause);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tollgate.sparktrial;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What Tollgate's history says of some statements. One statement has several admissions if it moved or grew. */
+final class Bill {
+    final List<JsonNode> admissions = new ArrayList<>();
+    final List<JsonNode> releases = new ArrayList<>();
+
+    Bill(List<JsonNode> events, String label) {
+        Set<String> ids = new HashSet<>();
+        for (JsonNode event : events) {
+            String type = event.get("type").asText();
+            if (type.equals("admit") && event.at("/query/labels/job").asText().startsWith(label)) {
+                ids.add(event.get("id").asText());
+                admissions.add(event);
+            } else if (type.equals("release") && ids.contains(event.get("id").asText())) {
+                releases.add(event);
+            }
+        }
+    }
+
+    boolean isSettled() {
+        return releases.size() >= admissions.size();
+    }
+
+    boolean isEachReleasedOnce() {
+        return ids(admissions).equals(ids(releases));
+    }
+
+    List<String> causes() {
+        return releases.stream().map(release -> release.get("cause").asText()).toList();
+    }
+
+    /** The most that any of the admissions holds of each resource. {@code kind} is millicores or kbps. */
+    Map<String, Long> reserved(String kind) {
+        Map<String, Long> most = new TreeMap<>();
+        for (JsonNode admission : admissions) {
+            admission
+                    .at("/decision/placement/reserved/" + kind)
+                    .properties()
+                    .forEach(held -> most.merge(held.getKey(), held.getValue().asLong(), Math::max));
+        }
+        return most;
+    }
+
+    Map<String, Long> plannedBytes() {
+        Map<String, Long> bytes = new TreeMap<>();
+        for (JsonNode admission : admissions) {
+            double seconds = admission.at("/query/duration_s").asDouble();
+            admission
+                    .at("/decision/placement/reserved/kbps")
+                    .properties()
+                    .forEach(held ->
+                            bytes.merge(held.getKey(), (long) (held.getValue().asLong() * 125 * seconds), Long::sum));
+        }
+        return bytes;
+    }
+
+    Map<String, Long> measuredBytes() {
+        Map<String, Long> bytes = new TreeMap<>();
+        for (JsonNode release : releases) {
+            release.at("/actual/link_bytes")
+                    .properties()
+                    .forEach(link -> bytes.merge(link.getKey(), link.getValue().asLong(), Long::sum));
+        }
+        return bytes;
+    }
+
+    /** A line for each part of each placement. */
+    List<String> placements() {
+        List<String> lines = new ArrayList<>();
+        for (JsonNode admission : admissions) {
+            if (!lines.isEmpty()) {
+                lines.add(admission.at("/query/replaces").isTextual() ? "and then, in its place:" : "and then:");
+            }
+            for (JsonNode part : admission.at("/decision/placement/parts")) {
+                JsonNode input =
+                        admission.at("/query/inputs").get(part.get("input").asInt());
+                lines.add(String.format(
+                        "%-16s %6.2f MB at %s%s%s",
+                        input.get("name").asText().replaceFirst("#.*", ""),
+                        Math.max(
+                                        input.get("gb").asDouble(),
+                                        input.get("name").asText().startsWith("output")
+                                                ? input.get("output_gb").asDouble()
+                                                : 0)
+                                * part.get("share").asDouble()
+                                * 1000,
+                        part.get("site").asText(),
+                        route(", read along ", part.get("route")),
+                        route(", output along ", part.get("result_route"))));
+            }
+        }
+        return lines;
+    }
+
+    private static String route(String words, JsonNode sites) {
+        return sites.size() < 2
+                ? ""
+                : words + sites.toString().replaceAll("[\\[\\]\"]", "").replace(',', '>');
+    }
+
+    private static List<String> ids(List<JsonNode> events) {
+        return events.stream().map(event -> event.get("id").asText()).sorted().toList();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tollgate.sparktrial;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Kills executors, a site, a relay, the driver and Tollgate, each in the middle of a query. */
+final class Faults {
+    /** It moves rows from sin to fra, which takes several seconds at a small share of a link. */
+    private static final String MOVING = "SELECT count(*), sum(hash(*)) FROM"
+            + " (SELECT /*+ REPARTITION(2) */ * FROM readings WHERE day <= 2 AND origin = 'sin')";
+
+    /** Its tasks take several seconds. */
+    private static final String COMPUTING = "SELECT origin, sum(hash(sha2(repeat(string(checksum), 200), 512)))"
+            + " FROM readings WHERE day <= 3 GROUP BY origin ORDER BY 1";
+
+    private static final Map<String, String> SETTINGS =
+            Map.of("spark.tollgate.leaseSeconds", "10", "spark.tollgate.linkShare", "0.05");
+
+    private interface Action {
+        void run() throws Exception;
+    }
+
+    private final Trial trial;
+    private final Estate estate;
+    private Analyst analyst;
+
+    Faults(Trial trial) {
+        this.trial = trial;
+        estate = trial.estate;
+    }
+
+    void run(boolean shortForm) throws Exception {
+        analyst = trial.placed(SETTINGS);
+        expect(
+                "sin's executors, whose files another site then reads",
+                COMPUTING,
+                "",
+                () -> trial.spark.killWorker("sin"));
+        if (shortForm) {
+            return;
+        }
+        trial.spark.startWorker("sin");
+        expect("the site sin, which has the only copy", COMPUTING, "only copies are at [sin]", () -> crash("sin"));
+        recover("sin");
+        expect("the site iad, which the route crosses", MOVING, "", () -> crash("iad"));
+        recover("iad");
+        expect("iad's relay, which the route crosses", MOVING, "", () -> estate.kill("relay", "iad"));
+        estate.tollgate("up");
+        expect("the driver's own relay", MOVING, "the driver's site", () -> estate.kill("relay", "fra"));
+        estate.tollgate("up");
+        expect("the driver", MOVING, "The driver has ended", analyst::close);
+        analyst = trial.placed(SETTINGS);
+        expect("Tollgate's replicas and agents", COMPUTING.replace("200", "20000"), "lost its lease", () -> {
+            estate.kill("replica|agent", ".*");
+            Thread.sleep(10_000);
+            String error = analyst.send("while down", MOVING).join().error();
+            trial.checks.that(error.contains("Tollgate cannot be reached"), "a new query got: " + error);
+            estate.tollgate("up");
+        });
+        expect("nothing, after all that", MOVING, "", () -> {});
+    }
+
+    /** With an empty {@code error}, the result must be plain Spark's. */
+    private void expect(String killed, String sql, String error, Action fault) throws Exception {
+        System.out.println("\n== killed: " + killed);
+        analyst.awaitExecutors();
+        long before = carried();
+        CompletableFuture<Analyst.Reply> running = analyst.send(killed, sql);
+        Processes.await(
+                "its admission", () -> !new Bill(estate.events(), killed).admissions.isEmpty() || running.isDone());
+        if (sql.equals(MOVING)) {
+            Processes.await("its transfer", () -> carried() > before + 500_000 || running.isDone());
+        } else {
+            Thread.sleep(1000);
+        }
+        trial.checks.that(!running.isDone(), "the query ended before the fault");
+        fault.run();
+        Analyst.Reply reply = running.exceptionally(
+                        gone -> new Analyst.Reply(killed, 0, List.of(), gone.toString(), Map.of(), 0))
+                .join();
+        Bill bill = estate.bill(killed);
+        bill.placements().forEach(line -> System.out.println("   placed  " + line));
+        System.out.printf(
+                "   %s, after %.1f s. Releases: %s%n",
+                reply.error().isEmpty() ? reply.rows() : reply.error(), reply.seconds(), bill.causes());
+        trial.checks.that(
+                error.isEmpty()
+                        ? reply.rows().equals(trial.reference.rows(sql))
+                        : reply.error().contains(error),
+                error.isEmpty() ? "the result is not plain Spark's" : "the error does not say '" + error + "'");
+        trial.checks.that(bill.isEachReleasedOnce(), "not every reservation was released once");
+    }
+
+    private long carried() throws IOException {
+        return estate.carried().values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void crash(String site) throws IOException {
+        estate.tollgate("wan", "cut", site);
+        estate.kill("replica|agent|relay", site);
+        trial.spark.killWorker(site);
+    }
+
+    private void recover(String site) throws IOException {
+        estate.tollgate("wan", "heal");
+        estate.tollgate("up");
+        trial.spark.startWorker(site);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tollgate.sparktrial;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+
+/** What testing/spark/run starts, with the repository's folder and a mode. */
+public final class Main {
+    private static final List<String> MODES = List.of("demo", "short", "faults", "overhead", "sizes", "overload");
+    private static final double GBPS = 0.1;
+    private static final int RTT_MS = 20;
+
+    private Main() {}
+
+    public static void main(String[] arguments) throws Exception {
+        String mode = arguments[1];
+        if (!MODES.contains(mode)) {
+            System.err.println("The mode is '" + mode + "'. Give one of " + MODES + ".");
+            System.exit(2);
+        }
+        Processes processes = new Processes(Path.of(arguments[0]), Files.createTempDirectory("tollgate-spark"));
+        Checks checks = new Checks();
+        try {
+            run(mode, processes, checks);
+        } catch (Exception fault) {
+            fault.printStackTrace();
+            checks.that(false, fault.toString());
+        }
+        processes.endAll();
+        if (checks.passed()) {
+            FileUtils.deleteQuietly(processes.folder.toFile());
+        }
+        System.out.println(checks.passed() ? "\nEvery check passed." : "\nFAILED. The logs are in " + processes.folder);
+        System.exit(checks.passed() ? 0 : 1);
+    }
+
+    private static void run(String mode, Processes processes, Checks checks) throws Exception {
+        switch (mode) {
+            case "demo" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "faults" -> new Faults(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "overhead" -> new Overhead(new Trial(processes, checks, 100, 0)).run();
+            case "sizes" -> new SizeErrors(new Trial(processes, checks, 100, 0)).run();
+            // The kernel's links have no delay, so the emulated ones get next to none.
+            case "overload" -> new Overload(processes, new Trial(processes, checks, Overload.GBPS, 1)).run();
+            default -> {
+                Trial trial = new Trial(processes, checks, GBPS, RTT_MS);
+                new Demo(trial).run(true);
+                new Faults(trial).run(true);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tollgate.sparktrial;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A standalone master, and a worker at each site. A site is a loopback address, or a network namespace. */
+final class SparkCluster {
+    private final Processes processes;
+    private final Function<String, List<String>> enter;
+    private final String subnet;
+    private final String master;
+    private final Map<String, Process> workers = new HashMap<>();
+
+    SparkCluster(Processes processes) throws IOException {
+        this(processes, site -> List.of(), "127.0.0.");
+    }
+
+    /** {@code enter} gives the words that run a command at a site. */
+    SparkCluster(Processes processes, Function<String, List<String>> enter, String subnet) throws IOException {
+        this.processes = processes;
+        this.enter = enter;
+        this.subnet = subnet;
+        int port;
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        master = "spark://" + host(Lake.HOME) + ":" + port;
+        daemon("master.Master", Lake.HOME, "--port", port);
+        for (String site : Lake.SITES) {
+            startWorker(site);
+        }
+    }
+
+    static String host(String subnet, String site) {
+        return subnet + (11 + Lake.SITES.indexOf(site));
+    }
+
+    String host(String site) {
+        return host(subnet, site);
+    }
+
+    void startWorker(String site) throws IOException {
+        workers.put(
+                site,
+                daemon(
+                        "worker.Worker",
+                        site,
+                        "--cores",
+                        Estate.CORES,
+                        "--memory",
+                        "1g",
+                        "--work-dir",
+                        processes.folder.resolve("work-" + site),
+                        master));
+    }
+
+    void killWorker(String site) {
+        Processes.kill(workers.get(site));
+    }
+
+    /** A driver at the home site. It returns once every site has its executor. */
+    Analyst analyst(String name, Lake lake, Map<String, String> more) throws Exception {
+        Map<String, String> settings = new TreeMap<>(more);
+        settings.put("spark.master", master);
+        settings.put(
+                "spark.executor.extraClassPath", processes.target().resolve("classes") + ":" + processes.extension());
+        settings.put("spark.executor.extraJavaOptions", "-XX:+UseSerialGC");
+        Analyst analyst = new Analyst(processes, name, enter.apply(Lake.HOME), host(Lake.HOME), settings);
+        analyst.awaitExecutors();
+        lake.attach(analyst);
+        return analyst;
+    }
+
+    private Process daemon(String main, String site, Object... more) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of(
+                "-XX:TieredStopAtLevel=1",
+                "-Dspark.master.rest.enabled=false",
+                "org.apache.spark.deploy." + main,
+                "--host",
+                host(site),
+                "--webui-port",
+                0));
+        arguments.addAll(List.of(more));
+        return processes.start(processes.java(main + "-" + site, enter.apply(site), host(site), arguments));
+    }
+}

@@ -1,0 +1,33 @@
+package dev.tollgate.sparktrial;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The tables, plain Spark for reference, a Tollgate cluster and a Spark cluster. */
+final class Trial {
+    final Checks checks;
+    final Lake lake;
+    final Analyst reference;
+    final Estate estate;
+    final SparkCluster spark;
+
+    Trial(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
+        this.checks = checks;
+        System.out.println(
+                "Writing the tables, and starting Tollgate and Spark at " + Lake.SITES + ", in " + processes.folder);
+        lake = new Lake(processes.folder.resolve("lake"));
+        reference = Analyst.reference(processes);
+        CompletableFuture<Void> written = CompletableFuture.runAsync(() -> lake.generate(reference));
+        spark = new SparkCluster(processes);
+        estate = new Estate(processes, lake, gbps, rttMs);
+        written.join();
+    }
+
+    /** A driver with the extension. */
+    Analyst placed(Map<String, String> more) throws Exception {
+        Map<String, String> settings = estate.settings(spark::host);
+        settings.putAll(more);
+        return spark.analyst("driver-" + System.currentTimeMillis(), lake, settings);
+    }
+}
