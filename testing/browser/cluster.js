@@ -24,6 +24,7 @@ export class Cluster {
   folder = mkdtempSync(join(tmpdir(), "tollgate-web-"));
   /** @type {Map<string, import("node:child_process").ChildProcess>} */
   #processes = new Map();
+  node = "";
   url = "";
   token = "";
 
@@ -39,7 +40,8 @@ export class Cluster {
       const options = { cwd: this.folder, env: ENVIRONMENT, stdio: ["ignore", log, log] };
       this.#processes.set(node, spawn(TOLLGATE, ["node", "--config", `kit/hosts/${host}/${node}.json`], options));
     }
-    this.url = JSON.parse(this.read("kit/cluster.json")).nodes.find(({ role }) => role === "agent").url;
+    const agent = JSON.parse(this.read("kit/cluster.json")).nodes.find(({ role }) => role === "agent");
+    [this.node, this.url] = [agent.name, agent.url];
     this.token = this.read("kit/operator.token").trim();
   }
 
@@ -62,6 +64,11 @@ export class Cluster {
   async kill(prefix) {
     const victims = [...this.#processes].filter(([name]) => name.startsWith(prefix)).map(([, child]) => child);
     await Promise.all(victims.map((child) => child.kill("SIGKILL") && once(child, "exit")));
+  }
+
+  /** @param {"SIGSTOP" | "SIGCONT"} signal sent to the node that serves the page */
+  signalOwnNode(signal) {
+    this.#processes.get(this.node).kill(signal);
   }
 
   async stop() {

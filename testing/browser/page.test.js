@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
 import { chromium } from "playwright-core";
 import { Cluster } from "./cluster.js";
+import { faintTexts } from "./contrast.js";
 import { busyView } from "./wide-estate.js";
 
 const MARKUP = '<img src="x" onerror="document.title=1">';
@@ -41,14 +42,14 @@ function access(token) {
 }
 
 /** The test's own authority signed the nodes' certificates, so the browser does not know it. */
-async function open(routes = {}) {
-  const opened = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1440, height: 900 } });
+async function open(routes = {}, options = {}) {
+  const opened = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1440, height: 900 }, ...options });
   opened.setDefaultTimeout(PATIENCE_MS);
   opened.on("pageerror", (error) => faults.push(error.message));
   opened.on("console", (message) => message.text().includes("Content Security Policy") && faults.push(message.text()));
   opened.on("request", (request) => request.url().startsWith(cluster.url) || faults.push(request.url()));
   for (const [path, json] of Object.entries(routes))
-    await opened.route(`**${path}`, (route) => route.fulfill({ json }));
+    await opened.route(`**${path}`, (route) => route.fulfill({ json: typeof json === "function" ? json() : json }));
   await opened.goto(cluster.url);
   return opened;
 }
@@ -56,10 +57,53 @@ async function open(routes = {}) {
 const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor({ state: "attached" });
 const count = (selector) => page.locator(selector).count();
 
-async function submit(id, query) {
-  const headers = { Authorization: `Bearer ${cluster.token}` };
+const authorized = () => ({ Authorization: `Bearer ${cluster.token}` });
+
+const end = (id) => page.request.post(`${cluster.url}/v1/queries/${id}/cancel`, { headers: authorized() });
+
+/** A page of made-up figures for an estate, with no token. */
+function openMadeUp(topology, options, routes = {}) {
+  const nothing = { queries: [], missing_cells: [] };
+  return open(
+    { "/v1/topology": { topology }, "/v1/capacity": busyView(topology), "/v1/queries?*": nothing, ...routes },
+    options,
+  );
+}
+
+/** Every name on the map is whole, at least 12 pixels high, inside the window, and clear of the others. */
+async function assertNamesAreReadable(opened, names) {
+  await opened.waitForSelector(".site");
+  const labels = await opened.evaluate(() =>
+    [...document.querySelectorAll(".site .name, .region-name")].map((label) => ({
+      ...label.getBoundingClientRect().toJSON(),
+      text: label.textContent,
+      pixels: Number.parseFloat(getComputedStyle(label).fontSize) * label.getScreenCTM().a,
+      frame: (label.closest(".site")?.firstChild ?? label).getBoundingClientRect().toJSON(),
+    })),
+  );
+  const overlap = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
+  for (const name of names)
+    assert.ok(
+      labels.some(({ text }) => text === name),
+      name,
+    );
+  for (const { text, pixels, left, right, frame } of labels) {
+    assert.ok(pixels >= 11.9, `${text} is ${pixels} pixels high`);
+    assert.ok(left >= frame.left && right <= frame.right, `${text} is cut off`);
+    assert.ok(frame.left >= 0 && frame.right <= opened.viewportSize().width, `${text} is outside the window`);
+    assert.ok(!labels.some((other) => overlap(frame, other.frame)), `${text} overlaps another`);
+  }
+  await assertFitsTheWindow(opened);
+}
+
+async function assertFitsTheWindow(opened) {
+  assert.equal(await opened.evaluate(() => document.documentElement.scrollWidth), opened.viewportSize().width);
+}
+
+async function submit(id, query, timeoutS = 100) {
+  const headers = authorized();
   const data = { duration_s: 60, lease_s: 600, value: 1e9, ...query };
-  const reply = await page.request.put(`${cluster.url}/v1/queries/${id}?timeout_s=100`, { headers, data });
+  const reply = await page.request.put(`${cluster.url}/v1/queries/${id}?timeout_s=${timeoutS}`, { headers, data });
   return (await reply.json()).decision;
 }
 
@@ -71,9 +115,9 @@ async function enter(selector, text) {
 test("nothing is shown without the right token, and the token is not kept", async () => {
   await enter("#token", "wrong");
   await page.locator("#sign-in").waitFor();
-  await shows("#status", "Not up to date");
+  await shows("#status", "That token is not accepted");
   assert.equal(await count(".site"), 0);
-  await enter("#token", ` ${cluster.token} `);
+  await enter("#token", ` “${cluster.token}\u200b” `);
   await shows("#status", "3 of 3 sites and 2 of 2 cells answer.");
   assert.ok(await page.isHidden("#sign-in"));
   const kept = await page.evaluate(() => JSON.stringify([localStorage, sessionStorage, document.cookie, location]));
@@ -82,26 +126,26 @@ test("nothing is shown without the right token, and the token is not kept", asyn
 
 test("the map has every site and each direction of a link, and the cells have leaders", async () => {
   assert.deepEqual([await count(".region"), await count(".site"), await count(".link")], [2, 3, 4]);
-  await shows("#cells tr", /east.*up.*east-replica/);
-  await shows("#cells tr", /west.*up.*west-replica/);
+  await shows("#cells tr", /east.*east-replica.*3 of 3/);
+  await shows("#cells tr", /west.*west-replica.*3 of 3/);
 });
 
 test("an admission shows in the rates, the fill, the prices and the loans", async () => {
-  const admission = shows("#rates text.admitted", /^(?!0 )/);
-  const query = { max_wait_s: 90, compute_sites: ["a"], inputs: [{ sites: ["c"], gb: 30, cores: 95 }] };
+  const admission = shows("#rates span.admitted", /^(?!0 )/);
+  const query = { max_wait_s: 90, compute_sites: ["a"], inputs: [{ name: "orders", sites: ["c"], gb: 30, cores: 95 }] };
   assert.equal(await submit("far@c", query), "admit");
   await admission;
   await shows(".site.level4[data-name=a]", "95%");
   await shows("#fullest tr", /a95%95 cores/);
   await shows("#loans tr", /east9\d(\.\d)? cores/);
   await page.check("input[value=price]");
-  assert.doesNotMatch(await page.textContent("#legend"), /%|NaN/);
+  assert.doesNotMatch(await page.textContent("#legend"), /%|NaN|0\.0000/);
   await page.check("input[value=fill]");
 });
 
 test("pointing at a site gives its figures, and a click leaves only its links", async () => {
   const { x, y, width, height } = await page.evaluate(() =>
-    document.querySelector(".site[data-name=a] circle").getBoundingClientRect().toJSON(),
+    document.querySelector(".site[data-name=a] rect").getBoundingClientRect().toJSON(),
   );
   await page.mouse.click(x + width / 2, y + height / 2);
   await shows("#pointed", "a: 95 cores of 100 cores");
@@ -110,15 +154,31 @@ test("pointing at a site gives its figures, and a click leaves only its links", 
   assert.equal(await count(".link:not(.dim)"), 4);
 });
 
+test("the map works by keyboard, and keeps the focus as it is redrawn", async () => {
+  await page.focus("input[value=fill]");
+  for (const key of ["Tab", "ArrowRight", "ArrowRight", "Enter"]) await page.keyboard.press(key);
+  await shows("#picked tr", "b>c");
+  await page.waitForResponse("**/v1/capacity");
+  await page.waitForResponse("**/v1/capacity");
+  assert.equal(await page.evaluate(() => document.activeElement.dataset.name), "c");
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  await shows("#list tr", /far@c.*95a\$1\.20/);
+  assert.equal(await page.inputValue("input[name=site]"), "c");
+  await page.click("button[type=reset]");
+  await page.press(".site[data-name=c]", "Escape");
+  assert.equal(await count(".link:not(.dim)"), 4);
+});
+
 test("a search draws the placement", async () => {
   await enter("#query-id", "far@c");
-  await shows("#query", /Admitted.*\$1\.2.*held.*c → b → a/);
+  await shows("#query", /Admitted.*\$1\.20.*held.*orders.*c → b → a/);
   assert.deepEqual([await count(".route.input"), await count(".site.works[data-name=a]")], [2, 1]);
   assert.equal(await count(".link:not(.dim)"), 2);
 });
 
 test("a search explains a refusal", async () => {
-  const refusal = shows("#rates text.rejected", /^(?!0 )/);
+  const refusal = shows("#rates span.rejected", /^(?!0 )/);
   assert.equal(
     await submit("late@a", { compute_sites: ["a"], inputs: [{ sites: ["a"], gb: 1, cores: 50 }] }),
     "reject",
@@ -129,11 +189,27 @@ test("a search explains a refusal", async () => {
   assert.equal(await count(".route"), 0);
 });
 
+test("a search follows a query from its wait to its end, and the list has it meanwhile", async () => {
+  const atB = { compute_sites: ["b"], inputs: [{ sites: ["b"], gb: 1, cores: 60 }] };
+  assert.equal(await submit("ahead@b", { ...atB, max_wait_s: 90 }), "admit");
+  assert.equal(await submit("behind@b", { ...atB, max_wait_s: 600 }, 1), "pending");
+  await page.check("input[value=waiting]");
+  await page.click("#list [data-find='behind@b']");
+  await shows("#query", /behind@b.*Waiting/);
+  await end("ahead@b");
+  await shows("#query", /Admitted.*held.*1 GB at b/);
+  await end("behind@b");
+  await shows("#query", "It has ended: cancelled");
+});
+
 test("markup in a tenant's name or a search stays text", async () => {
   assert.equal(await submit("marked@b", { tenant: MARKUP, inputs: [{ sites: ["b"], gb: 1, cores: 2 }] }), "reject");
   await enter("#query-id", "marked@b");
   await shows("#query td", `cores:${MARKUP}`);
   await shows("#fullest td", `cores:${MARKUP}`);
+  await page.click("#tenant-rows [data-reason=over_quota]");
+  await shows("#list tr", `marked@b${MARKUP}`);
+  await shows("#tenant-rows tr", `${MARKUP}00 of 1`);
   await enter("#query-id", MARKUP);
   await shows("#query h2", MARKUP);
   assert.deepEqual([await count("img"), await page.title()], [0, "Tollgate"]);
@@ -144,20 +220,86 @@ test("markup in a tenant's name or a search stays text", async () => {
 test("a hundred sites can each be read", async () => {
   cluster.tollgate("workload", "wide", "--out=wide", "--minutes=0.1");
   const topology = JSON.parse(cluster.read("wide/topology.json"));
-  const wide = await open({ "/v1/topology": { topology }, "/v1/capacity": busyView(topology) });
-  await wide.waitForSelector(".site");
-  const labels = await wide.evaluate(() =>
-    [...document.querySelectorAll(".site text:first-of-type")].map((label) => ({
-      ...label.getBoundingClientRect().toJSON(),
-      pixels: label.getAttribute("font-size") * label.getScreenCTM().a,
-    })),
+  const wide = await openMadeUp(topology);
+  await assertNamesAreReadable(
+    wide,
+    topology.sites.map(({ name }) => name),
   );
-  const overlap = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
-  if (process.env.PICTURE) await wide.screenshot({ path: process.env.PICTURE });
+  assert.equal(await wide.locator(".site").count(), 100);
+  if (process.env.PICTURES) await wide.screenshot({ path: `${process.env.PICTURES}/wide.png` });
   await wide.close();
-  assert.equal(labels.length, 100);
-  assert.ok(Math.min(...labels.map((label) => label.pixels)) >= 10, "a name is under 10 pixels high");
-  assert.ok(!labels.some((a) => labels.some((b) => overlap(a, b))), "two names overlap");
+});
+
+test("long names can be read on a desk and on a phone", async () => {
+  const regions = ["australia-southeast", "northamerica-northeast", "europe-west", "x".repeat(62)];
+  const sites = regions.flatMap((region) => [1, 2, 3].map((number) => site(`${region}${number}`, region)));
+  const topology = { sites, links: sites.slice(1).map(({ name }, index) => link(sites[index].name, name)) };
+  for (const width of [1440, 800, 390, 320]) {
+    const opened = await openMadeUp(topology, { viewport: { width, height: 844 } });
+    await assertNamesAreReadable(opened, [...regions, ...sites.map(({ name }) => name)]);
+    if (process.env.PICTURES)
+      await opened.screenshot({ path: `${process.env.PICTURES}/long-${width}.png`, fullPage: true });
+    await opened.close();
+  }
+});
+
+test("the whole page fits a phone, and its text stands out in light and in dark", async () => {
+  await enter("#query-id", "far@c");
+  await shows("#query", "Admitted");
+  await page.setViewportSize({ width: 390, height: 844 });
+  await page.waitForFunction(() => document.querySelector("#map").viewBox.baseVal.width < 390);
+  await assertFitsTheWindow(page);
+  const backgrounds = [];
+  for (const colorScheme of ["dark", "light"]) {
+    await page.emulateMedia({ colorScheme });
+    assert.deepEqual(await page.evaluate(faintTexts), []);
+    backgrounds.push(await page.evaluate(() => getComputedStyle(document.body).backgroundColor));
+  }
+  assert.notEqual(backgrounds[0], backgrounds[1]);
+  await page.setViewportSize({ width: 1440, height: 900 });
+  await page.fill("#query-id", "");
+});
+
+test("rare refusals show as a share, tiny prices as tiny, and a congested query is told why", async () => {
+  let polls = 0;
+  const view = () => {
+    const { resources, cells, ...rest } = busyView(TOPOLOGY);
+    polls++;
+    return {
+      ...rest,
+      resources: resources.map((resource) => ({ ...resource, price: 2.69e-27 })),
+      cells: [{ ...cells[0], admitted: 33 * polls, rejected: polls > 1 ? 1 : 0 }],
+    };
+  };
+  const blockers = [{ resource: "a", needed: 100_000, free: 594_000 }];
+  const record = { decision: "reject", reason: "congested", blocked_by: blockers, message: "Raise value to 2.4." };
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/capacity": view, "/v1/queries/dear?*": record });
+  await opened.locator("#totals", { hasText: /1\.0%1 of 100 in \d+ s/ }).waitFor();
+  await opened.check("input[value=price]");
+  assert.doesNotMatch(await opened.textContent("main"), /0\.0000/);
+  await opened.fill("#query-id", "dear");
+  await opened.press("#query-id", "Enter");
+  await opened.locator("#query", { hasText: /There was room, but.*Raise value to 2\.4.*a100 cores/ }).waitFor();
+  assert.doesNotMatch(await opened.textContent("#query"), /594|in the way/);
+  await opened.close();
+});
+
+test("lost workers are marked on the map, and an unknown figure is not a number", async () => {
+  const view = busyView(TOPOLOGY);
+  Object.assign(view.resources[0], { healthy: 25_000 });
+  Object.assign(view.resources[2], { figures: "unknown", reachable: false, reserved: 27_000 });
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/capacity": view });
+  await opened.locator(".site.weakened[data-name=a]", { hasText: "25% healthy" }).waitFor();
+  await opened.locator(".site.silent[data-name=c]", { hasText: "unknown" }).waitFor();
+  await opened.locator("#fullest tr", { hasText: "c unknown???" }).waitFor();
+  await opened.close();
+});
+
+test("a paused node is named, and its figures are not passed off as fresh", async () => {
+  cluster.signalOwnNode("SIGSTOP");
+  await shows("body.stale #stale", new RegExp(`${cluster.node}, does not answer.* \\d+ s ago`));
+  cluster.signalOwnNode("SIGCONT");
+  await page.locator("body:not(.stale)").waitFor();
 });
 
 test("a draining site says so", async () => {
@@ -167,10 +309,29 @@ test("a draining site says so", async () => {
   await shows(".site.closed[data-name=a]", "draining");
 });
 
-test("a lost cell is marked, and so is a page that has lost its node", async () => {
+test("a dead replica and a lost cell are named, now and in the last day", async () => {
+  await cluster.kill("west-replica-3");
+  await shows("#problems", "west-replica-3 does not answer");
+  await shows("#cells tr", /west.*2 of 3/);
   await cluster.kill("east-replica");
   await shows("#cells tr", /east.*unreachable/);
-  await shows(".site.down[data-name=c]", "c");
+  await shows(".site.silent[data-name=c]", /was \d+%/);
+  await shows("#problems", /The cell east does not answer.*Stranded: 9\d(\.\d)? cores/);
+  await shows("#idle tr", /a9\d(\.\d)? cores/);
+  await shows("#loans tr", /east.*stranded/);
+  await shows("#incidents tr", /goes on.*The cell east does not answer/);
+  await shows("#day-note", "east");
+});
+
+test("a search in a lost cell drops the last answer, and gives the node's message", async () => {
+  await enter("#query-id", "late@a");
+  await shows("#query", "Refused");
+  await enter("#query-id", "far@c");
+  assert.doesNotMatch(await page.textContent("#query"), /Refused/);
+  await shows("#query", "The cell east did not answer");
+});
+
+test("a page that has lost its node says so", async () => {
   await cluster.kill("");
   await shows("body.stale #status", "Not up to date");
 });

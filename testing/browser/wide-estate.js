@@ -13,14 +13,14 @@ export function busyView({ sites, links }) {
     const fill = ((index * 0.618) % 1) ** (regions.has(name) ? 0.5 : 3);
     const [reserved, price] = [Math.round(fill * capacity), Math.exp(8 * (fill - 1))];
     const owner = regions.get(name.split(">")[0]);
-    return { name, capacity, healthy: capacity, reserved, lent_idle: 0, price, owner, reachable: true };
+    return { name, capacity, healthy: capacity, reserved, price, owner, reachable: true, figures: "fresh" };
   });
-  const counts = { live: 100, waiting: 0, admitted: 0, rejected: 0 };
+  const counts = { live: 100, waiting: 0, replicas: [], admitted: 0, rejected: 0 };
   const cells = [...new Set(regions.values())].map((name) => ({
     name,
     reachable: true,
     leader: `${name}-replica-1`,
     ...counts,
   }));
-  return { resources, cells, loans: [] };
+  return { resources, cells, loans: [], problems: [] };
 }

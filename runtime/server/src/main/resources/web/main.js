@@ -1,38 +1,71 @@
-import { get } from "./api.js";
-import { byId } from "./dom.js";
-import { showEstate } from "./map.js";
+import { get, poll } from "./api.js";
+import "./day.js";
+import { byId, html, render } from "./dom.js";
+import "./list.js";
+import { showResources, showTopology } from "./map.js";
 import { showRates } from "./rates.js";
 import "./search.js";
 import { showTables } from "./tables.js";
-import { isLink, isQuota } from "./units.js";
+import { showNowTotals } from "./totals.js";
+import { clock, duration, isLink, isQuota } from "./units.js";
 
 const PERIOD_MS = 1000;
+/** A node waits 2 s for a silent cell. After a longer silence than that and a period, the node itself is at fault. */
+const OVERDUE_MS = 4000;
 
-let topology = null;
+let node = "";
 let knownCapacities = "";
+let fresh = null;
+let failure = null;
+
+poll(refresh, PERIOD_MS);
+setInterval(showFreshness, PERIOD_MS / 2);
 
 async function refresh() {
-  const view = await get("/v1/capacity");
-  const sites = view.resources.filter(({ name }) => !isLink(name) && !isQuota(name));
-  const capacities = view.resources.map(({ capacity }) => capacity).join();
-  if (capacities !== knownCapacities) topology = (await get("/v1/topology")).topology;
-  knownCapacities = capacities;
-  showEstate(topology, view.resources);
-  showRates(view.cells, performance.now());
-  showTables(view);
-  const up = (things) => `${things.filter((thing) => thing.reachable).length} of ${things.length}`;
-  return `${up(sites)} sites and ${up(view.cells)} cells answer.`;
-}
-
-async function keepFresh() {
   try {
-    byId("status").textContent = await refresh();
-    document.body.classList.remove("stale");
-  } catch (failure) {
-    byId("status").textContent = `Not up to date: ${failure.message}`;
-    document.body.classList.add("stale");
+    node ||= (await get("live")).node;
+    const view = await get("v1/capacity");
+    const capacities = view.resources.map(({ capacity }) => capacity).join();
+    if (capacities !== knownCapacities) useTopology((await get("v1/topology")).topology);
+    knownCapacities = capacities;
+    document.querySelector("main").hidden = false;
+    showResources(view.resources);
+    showRates(view.cells, performance.now());
+    showTables(view);
+    showNowTotals(view.cells);
+    fresh = { atMs: performance.now(), time: Date.now(), summary: summarise(view) };
+    failure = null;
+  } catch (thrown) {
+    failure = thrown;
   }
-  setTimeout(keepFresh, PERIOD_MS);
+  showFreshness();
 }
 
-keepFresh();
+function useTopology(topology) {
+  showTopology(topology);
+  render(
+    byId("site-names"),
+    topology.sites.map(({ name }) => html("option", { value: name })),
+  );
+}
+
+function summarise({ resources, cells, problems }) {
+  const sites = resources.filter(
+    ({ name, capacity, reachable }) => !isLink(name) && !isQuota(name) && (capacity > 0 || reachable),
+  );
+  const up = (things) => `${things.filter((thing) => thing.reachable).length} of ${things.length}`;
+  const wrong = problems.length === 1 ? "1 problem." : `${problems.length || "No"} problems.`;
+  return `${up(sites)} sites and ${up(cells.filter((cell) => !cell.fenced))} cells answer. ${wrong}`;
+}
+
+/** It runs by the clock, since a request to a node that is paused neither succeeds nor fails. */
+function showFreshness() {
+  const ageMs = fresh ? performance.now() - fresh.atMs : 0;
+  const stale = Boolean(fresh) && (Boolean(failure) || ageMs > OVERDUE_MS);
+  const cause = failure?.status ? failure.message : `This page's node, ${node}, does not answer.`;
+  document.body.classList.toggle("stale", stale);
+  render(byId("status"), stale ? "Not up to date." : (fresh?.summary ?? failure?.message ?? "Connecting…"));
+  byId("stale").hidden = !stale;
+  if (stale)
+    render(byId("stale"), `${cause} What follows is from ${clock(fresh.time)}, ${duration(ageMs / 1000)} ago.`);
+}

@@ -1,45 +1,57 @@
-import { byId, svg } from "./dom.js";
-import { number } from "./units.js";
+import { lines, spread } from "./charts.js";
+import { byId, hint, html, render } from "./dom.js";
+import { duration, number, sum } from "./units.js";
 
 const WINDOW_MS = 300_000;
-const [WIDTH, TOP, BOTTOM] = [400, 18, 96];
+const MINUTE_MS = 60_000;
 
+/** Each has the decisions since the one before. */
 const samples = [];
 const lastTotals = new Map();
+let lastMs = null;
 
 /** A cell that was out of reach is left out until it has reported twice in a row, so its return makes no spike. */
 export function showRates(cells, nowMs) {
-  const sample = { atMs: nowMs, admitted: 0, rejected: 0 };
-  const first = lastTotals.size === 0;
+  const sample = { atMs: nowMs, seconds: (nowMs - lastMs) / 1000, admitted: 0, rejected: 0 };
   for (const cell of cells) {
     const last = lastTotals.get(cell.name);
     if (last?.reachable && cell.reachable) {
-      const seconds = (nowMs - last.atMs) / 1000;
-      sample.admitted += (cell.admitted - last.admitted) / seconds;
-      sample.rejected += (cell.rejected - last.rejected) / seconds;
+      sample.admitted += cell.admitted - last.admitted;
+      sample.rejected += cell.rejected - last.rejected;
     }
-    lastTotals.set(cell.name, { ...cell, atMs: nowMs });
+    lastTotals.set(cell.name, cell);
   }
-  if (first) return;
-  samples.push(sample);
-  while (samples[0].atMs < nowMs - WINDOW_MS) samples.shift();
-  draw(sample);
+  if (lastMs !== null) samples.push(sample);
+  lastMs = nowMs;
+  while (samples[0]?.atMs < nowMs - WINDOW_MS) samples.shift();
+  render(byId("rates"), samples.length === 0 ? hint("Counting…") : draw(nowMs));
 }
 
-function draw(latest) {
-  const peak = Math.max(1, ...samples.flatMap((sample) => [sample.admitted, sample.rejected]));
-  const spanMs = Math.max(30_000, latest.atMs - samples[0].atMs);
-  const point = (sample, kind) =>
-    `${WIDTH * (1 - (latest.atMs - sample.atMs) / spanMs)},${BOTTOM - ((BOTTOM - TOP) * sample[kind]) / peak}`;
-  byId("rates").replaceChildren(
-    svg("path", { class: "axis", d: `M0 ${TOP}H${WIDTH}M0 ${BOTTOM}H${WIDTH}` }),
-    ...["admitted", "rejected"].map((kind) =>
-      svg("polyline", { class: kind, points: samples.map((sample) => point(sample, kind)).join(" ") }),
+/** The decisions of the last minute, or of as much of it as the page has seen. */
+export function lastMinute() {
+  const recent = samples.filter((sample) => sample.atMs > lastMs - MINUTE_MS);
+  const total = (field) => sum(recent.map((sample) => sample[field]));
+  return { seconds: total("seconds"), admitted: total("admitted"), rejected: total("rejected") };
+}
+
+function draw(nowMs) {
+  const rate = (sample, kind) => sample[kind] / sample.seconds;
+  const kinds = ["admitted", "rejected"];
+  const peak = Math.max(1, ...samples.flatMap((sample) => kinds.map((kind) => rate(sample, kind))));
+  const spanMs = Math.max(30_000, nowMs - samples[0].atMs);
+  const points = (kind) => samples.map((sample) => [1 - (nowMs - sample.atMs) / spanMs, rate(sample, kind)]);
+  const minute = lastMinute();
+  return [
+    spread(
+      hint(`peak ${number(peak)}`),
+      html("span", { class: "admitted" }, `${number(rate(minute, "admitted"))} admitted`),
+      html("span", { class: "rejected" }, `${number(rate(minute, "rejected"))} refused`),
     ),
-    svg("text", { x: 0, y: 12 }, `peak ${number(peak)}`),
-    svg("text", { x: 170, y: 12, class: "admitted" }, `${number(latest.admitted)} admitted`),
-    svg("text", { x: 290, y: 12, class: "rejected" }, `${number(latest.rejected)} refused`),
-    svg("text", { x: 0, y: 107 }, `${Math.round(spanMs / 1000)} s ago`),
-    svg("text", { x: WIDTH, y: 107, "text-anchor": "end" }, "now"),
-  );
+    lines(
+      "Admissions and refusals a second",
+      kinds.map((kind) => [kind, points(kind)]),
+      peak,
+    ),
+    spread(hint(`${duration(spanMs / 1000)} ago`), hint("now")),
+  ];
 }

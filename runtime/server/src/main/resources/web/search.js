@@ -1,53 +1,120 @@
-import { get } from "./api.js";
-import { byId, html, table } from "./dom.js";
+import { get, poll } from "./api.js";
+import { byId, hint, html, render, table } from "./dom.js";
 import { showPlacement } from "./map.js";
-import { amount, number, percent } from "./units.js";
+import { amount, dollars, duration, number, percent } from "./units.js";
 
-let latestSearch = 0;
+const PERIOD_MS = 1000;
+/** Short, so that the node says which cell is silent before the page gives up on the node. */
+const CELL_TIMEOUT_S = 2;
+const PASTED_EDGES = /^[\s"'`‘’“”\p{Cf}]+|[\s"'`‘’“”\p{Cf}]+$/gu;
 
-byId("search").addEventListener("submit", async (event) => {
+/** The query that is being followed. `asked` is what its client sent, once that is known. */
+let followed = null;
+
+const refresh = poll(look, PERIOD_MS);
+
+byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const id = byId("query-id").value.trim();
-  const search = ++latestSearch;
-  const record = id ? await get(`/v1/queries/${encodeURIComponent(id)}`).catch((failure) => ({ failure })) : {};
-  if (search !== latestSearch) return;
-  byId("query").hidden = !id;
-  byId("query").replaceChildren(html("h2", {}, id), ...(id ? explain(record) : []));
-  showPlacement(record.placement ?? null);
+  follow(byId("query-id").value.replace(PASTED_EDGES, ""));
 });
 
-byId("query-id").addEventListener("input", (event) => event.target.value || byId("search").requestSubmit());
+byId("query-id").addEventListener("input", (event) => event.target.value || follow(""));
 
-function explain(record) {
-  if (record.failure) return [html("p", {}, record.failure.message)];
-  if (record.decision === "pending") return [html("p", {}, "It is waiting for a decision.")];
-  return record.decision === "admit" ? explainAdmission(record) : explainRefusal(record);
+document.addEventListener("click", (event) => {
+  const id = event.target.dataset?.find;
+  if (id === undefined) return;
+  byId("query-id").value = id;
+  follow(id);
+  byId(id ? "query" : "query-id").focus();
+});
+
+function follow(id) {
+  followed = id ? { id, asked: null, settled: false } : null;
+  byId("query").hidden = !id;
+  if (id) show(id, hint("Looking…"));
+  showPlacement(null);
+  refresh();
 }
 
-function explainAdmission({ placement, cost, threshold, lease }) {
+async function look() {
+  const own = followed;
+  if (!own || own.settled) return;
+  const path = `v1/queries/${encodeURIComponent(own.id)}`;
+  const record = await get(`${path}?timeout_s=${CELL_TIMEOUT_S}`).catch((failure) => ({ failure }));
+  const decided = record.decision === "admit" || record.decision === "reject";
+  if (decided) own.asked ??= await get(`${path}/query?timeout_s=${CELL_TIMEOUT_S}`).catch(() => null);
+  if (own !== followed) return;
+  own.settled = decided && !record.may_run;
+  show(own.id, explain(record, own.asked));
+  showPlacement(record.placement ?? null);
+}
+
+function show(id, content) {
+  const close = html("button", { type: "button", "data-find": "" }, "Close");
+  render(byId("query"), html("div", { class: "spread" }, html("h2", {}, id), close), content);
+}
+
+function explain(record, asked) {
+  if (record.failure) return html("p", { class: "warning" }, record.failure.message);
+  if (record.decision === "pending") return html("p", {}, html("b", {}, "Waiting"), " for a decision.");
+  const summary = asked
+    ? `Tenant ${asked.tenant}, value ${number(asked.value)}, planned for ${duration(asked.duration_s)}.`
+    : "";
+  return [
+    record.decision === "admit" ? explainAdmission(record, asked) : explainRefusal(record),
+    html("p", { class: "hint" }, summary),
+  ];
+}
+
+/** An input with no name is known by where its data is. */
+function inputName(asked, index) {
+  const input = asked?.inputs[index];
+  return input?.name || (input ? `${number(input.gb)} GB at ${input.sites.join(", ")}` : `input ${index + 1}`);
+}
+
+function explainAdmission({ placement, lease }, asked) {
   const path = (route) => (route.length === 1 ? "stays" : route.join(" → "));
-  const terms = ` at a cost of ${number(cost)} against a threshold of ${number(threshold)}. The transfer bill is $${number(placement.usd)}, and the lease is ${lease.state}.`;
+  const state =
+    lease.state === "held"
+      ? `The lease is held for ${duration(lease.remaining_s)} more.`
+      : `It has ended: ${lease.state}.`;
   const parts = placement.parts.map((part) => [
-    part.input,
+    inputName(asked, part.input),
     percent(part.share),
     part.site,
     path(part.route),
     path(part.result_route),
   ]);
   return [
-    html("p", {}, html("b", { class: "admitted" }, "Admitted"), terms),
-    table(["input", "share", "runs at", "data", "output"], parts),
+    html(
+      "p",
+      {},
+      html("b", { class: "admitted" }, "Admitted"),
+      `, with a transfer bill of ${dollars(placement.usd)}. ${state}`,
+    ),
+    table(["input", "share>", "runs at", "data", "output"], parts),
   ];
 }
 
 function explainRefusal({ reason, message, blocked_by: blockers }) {
+  const verdict = html("b", { class: "rejected" }, `Refused: ${reason}. `);
+  if (reason === "congested") {
+    const why = "There was room, but it was being kept for queries that are worth more for their size. ";
+    const wanted = blockers.map(({ resource, needed }) => [resource, amount(resource, needed)]);
+    return [
+      html("p", {}, verdict, why, message),
+      table(["in high demand", "this query would have taken"], wanted, { empty: "" }),
+    ];
+  }
+  if (reason === "unreachable") {
+    const silent = blockers.map(({ resource }) => [resource]);
+    return [html("p", {}, verdict, message), table(["gave no sign of life"], silent, { empty: "" })];
+  }
   const rows = blockers.map(({ resource, needed, free }) => [
     resource,
     amount(resource, needed),
     amount(resource, free),
   ]);
-  return [
-    html("p", {}, html("b", { class: "rejected" }, `Refused: ${reason}. `), message),
-    table(["in the way", "needed", "free"], rows, ""),
-  ];
+  const room = reason === "never_fits" ? "there is in all>" : "was free>";
+  return [html("p", {}, verdict, message), table(["in the way", "needed>", room], rows, { empty: "" })];
 }

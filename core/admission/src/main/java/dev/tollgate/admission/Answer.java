@@ -2,10 +2,14 @@ package dev.tollgate.admission;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryList;
 import dev.tollgate.model.QueryRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's reply to a {@link Request}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
@@ -52,6 +56,22 @@ public sealed interface Answer {
     /** The reply to a sync, an amendment or a fence, once it is durable. */
     @JsonTypeName("Synced")
     record Synced(long seq, ClusterConfig charter, List<String> fencedCells) implements Answer {}
+
+    /** From the leader to its own replica, which makes a page of them off the leader's thread. */
+    @JsonTypeName("Waiting")
+    record Waiting(List<WaitingQuery> queries) implements Answer {}
+
+    /** One cell's page of a list. {@code next} is the position to go on from, or null at the end. */
+    @JsonTypeName("Listed")
+    record Listed(List<Item> items, @Nullable Long next) implements Answer {
+        public record Item(long position, QueryList.Row row) {}
+    }
+
+    @JsonTypeName("Day")
+    record Day(ActivityView view) implements Answer {}
+
+    @JsonTypeName("Asked")
+    record Asked(Query query) implements Answer {}
 
     @JsonTypeName("Reported")
     record Reported(CellReport report) implements Answer {}

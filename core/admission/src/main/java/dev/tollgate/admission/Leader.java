@@ -30,6 +30,7 @@ public final class Leader {
     private final AdminHandler backOffice;
     private final Jurisdiction jurisdiction;
     private final LeaseClock leaseClock;
+    private final ProblemLog problemLog;
     private final Promises promises;
     private final PriceCheckpoint notebook;
     private final BitSet unsettled = new BitSet();
@@ -50,6 +51,7 @@ public final class Leader {
         exchange = new Exchange(term);
         backOffice = new AdminHandler(term, exchange, frontDesk::undecidedCount);
         jurisdiction = new Jurisdiction(stocks, exchange.witnesses());
+        problemLog = new ProblemLog(term);
         leaseClock = new LeaseClock(term);
         promises = new Promises(term);
         notebook = new PriceCheckpoint(term, opening.notes());
@@ -90,6 +92,12 @@ public final class Leader {
             backOffice.assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply);
         } else if (request instanceof Request.Fence fence) {
             backOffice.fence(fence.cell(), reply);
+        } else if (request instanceof Request.ListQueries) {
+            term.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Waiting(waiting()));
+        } else if (request instanceof Request.LogProblems look) {
+            CellReport report = peek().withReplicas(look.replicas());
+            problemLog.look(report);
+            reply.accept(new Answer.Reported(report));
         } else if (request instanceof Request.Report) {
             backOffice.report(reply);
         } else if (request instanceof Request.RaiseFeatureLevel raise) {

@@ -46,11 +46,13 @@ public final class Problems {
                 .forEach(cell -> found.add(cellSilent(cell.name())));
         for (CellReport report : reports) {
             for (CellReport.Contact peer : silentPeers(report)) {
-                CellView other = cells.get(peer.cell());
-                if (other.reachable()) {
+                // This node may not have heard of a new cell yet.
+                if (peer.cell() < cells.size() && cells.get(peer.cell()).reachable()) {
                     String name = nameOf(estate, report.cell());
                     found.add(new Problem(
-                            Problem.CELLS_APART, name, "The cell " + name + " does not hear " + other.name() + "."));
+                            Problem.CELLS_APART,
+                            name,
+                            "The cell " + name + " does not hear " + nameOf(estate, peer.cell()) + "."));
                 }
             }
         }
@@ -91,7 +93,7 @@ public final class Problems {
             found.add(new Problem(
                     Problem.ROOM_STRANDED,
                     borrower,
-                    "Stranded: " + String.join(" and ", parts) + " that "
+                    "Stranded: " + String.join(", ", parts).replaceFirst(", ([^,]*)$", " and $1") + " that "
                             + pair.get(0).owner() + " lent to " + borrower + "."));
         }
         return found;

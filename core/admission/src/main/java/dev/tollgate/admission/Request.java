@@ -4,8 +4,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.Topology;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a cell's leader can be asked. Those that name an ID go to its home. */
@@ -47,6 +51,27 @@ public sealed interface Request {
     /** The cell's part of the capacity view. */
     @JsonTypeName("Report")
     record Report() implements Request {}
+
+    /**
+     * One page of the cell's part of a list. The leader has only the waiting queries. Its replica answers the rest, and
+     * the next two requests.
+     *
+     * @param after the position at which the last page ended
+     */
+    @JsonTypeName("ListQueries")
+    record ListQueries(QueryFilter filter, @Nullable Long after, int limit) implements Request {}
+
+    /** The cell's part of the day that begins at {@code from}. */
+    @JsonTypeName("ReadActivity")
+    record ReadActivity(Instant from, @Nullable String tenant) implements Request {}
+
+    /** The query that an ID was decided for. */
+    @JsonTypeName("ReadQuery")
+    record ReadQuery(String id) implements Request {}
+
+    /** From the leader's own replica, once a second, with what only it knows. Nothing waits for the answer. */
+    @JsonTypeName("LogProblems")
+    record LogProblems(List<CapacityView.ReplicaView> replicas) implements Request {}
 
     /** Replaces version {@code baseVersion} of the topology. It goes to the first cell that is not fenced. */
     @JsonTypeName("Amend")

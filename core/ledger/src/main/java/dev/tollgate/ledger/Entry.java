@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Cancel.class, name = "cancel"),
     @JsonSubTypes.Type(value = Entry.Tick.class, name = "tick"),
     @JsonSubTypes.Type(value = Entry.Barrier.class, name = "barrier"),
+    @JsonSubTypes.Type(value = Entry.Problems.class, name = "problems"),
     @JsonSubTypes.Type(value = Entry.Lent.class, name = "lent"),
     @JsonSubTypes.Type(value = Entry.Returned.class, name = "returned"),
     @JsonSubTypes.Type(value = Entry.LongestLease.class, name = "longest_lease"),
@@ -50,6 +53,9 @@ public sealed interface Entry {
 
     /** Changes nothing. Its commit shows that the proposer still leads. */
     record Barrier() implements Entry {}
+
+    /** All that the leader sees to be wrong, for operators. It changes nothing in the ledger. */
+    record Problems(String leader, List<Problem> problems) implements Entry {}
 
     /** Raises a loan's {@code lent} counter: the owner decides it, and the borrower logs what it heard. */
     record Lent(int resource, int borrower, long total) implements Entry {}

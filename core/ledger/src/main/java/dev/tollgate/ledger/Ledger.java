@@ -131,7 +131,7 @@ public final class Ledger {
         } else if (entry instanceof Entry.Note noted) {
             note = noted.figures();
             notedAtMs = timeMs;
-        } else if (!(entry instanceof Entry.Barrier)) {
+        } else if (!(entry instanceof Entry.Barrier || entry instanceof Entry.Problems)) {
             throw new IllegalArgumentException("The ledger cannot apply " + entry.getClass());
         }
         return Accounts.DONE;

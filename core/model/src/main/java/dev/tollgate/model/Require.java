@@ -90,7 +90,7 @@ public final class Require {
         }
     }
 
-    static InvalidInputException unknownSite(String field, String name, List<Site> sites) {
+    public static InvalidInputException unknownSite(String field, String name, List<Site> sites) {
         String known = sites.stream().limit(20).map(Site::name).collect(Collectors.joining(", "));
         return new InvalidInputException(
                 field,

@@ -60,6 +60,7 @@ public final class Replica implements AutoCloseable {
     private final Closeable claim;
     private final Consensus consensus;
     private final LeaderThread leaderThread;
+    private final Inquiries inquiries;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
     public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
@@ -76,6 +77,7 @@ public final class Replica implements AutoCloseable {
             throw replica.explain("cannot start", fault);
         }
         replica.leaderThread.start();
+        replica.inquiries.start();
         return replica;
     }
 
@@ -106,6 +108,7 @@ public final class Replica implements AutoCloseable {
                         new Leader(opening, config.name(), consensus.history(), policy, new Wiring(network), now),
                 cellsNamedIn(config),
                 this::fail);
+        inquiries = new Inquiries(consensus, leaderThread);
     }
 
     private static int cellsNamedIn(NodeConfig config) {
@@ -130,14 +133,7 @@ public final class Replica implements AutoCloseable {
 
     /** Answers exactly once, maybe on the leader's thread, so {@code reply} must be quick. */
     public void request(Request request, Consumer<Answer> reply) {
-        leaderThread.request(
-                request, request instanceof Request.Report ? answer -> reply.accept(withReplicas(answer)) : reply);
-    }
-
-    private Answer withReplicas(Answer answer) {
-        return answer instanceof Answer.Reported reported
-                ? new Answer.Reported(reported.report().withReplicas(consensus.replicas()))
-                : answer;
+        inquiries.request(request, reply);
     }
 
     public void receive(Message message) {
@@ -226,6 +222,7 @@ public final class Replica implements AutoCloseable {
     @Override
     public synchronized void close() {
         leaderThread.close();
+        inquiries.close();
         stopped.complete(null);
         try (claim) {
             consensus.close();

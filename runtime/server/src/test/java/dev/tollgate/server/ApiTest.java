@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.server.Calls.Reply;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -82,6 +83,51 @@ class ApiTest {
         assertThat(iad.get("/v1/queries/second@fra").at("/decision")).isEqualTo("pending");
         assertThat(iad.post("/v1/queries/second@fra/cancel", "").at("/reason")).isEqualTo("cancelled");
         fra.post("/v1/queries/first@fra/complete", "");
+    }
+
+    @Test
+    void queriesAreListedAndCountedAcrossCells() {
+        String own = query("").replace("60,", "60, \"tenant\": \"listed\", \"lease_s\": 600,");
+        String large = own.replace("4}", "70}").replace("60,", "60, \"compute_sites\": [\"fra\"], \"value\": 1e9,");
+        assertThat(fra.put("/v1/queries/l1@iad", large).at("/decision")).isEqualTo("admit");
+        assertThat(fra.put("/v1/queries/l2@fra", own.replace("\"fra\"", "\"iad\""))
+                        .at("/decision"))
+                .isEqualTo("admit");
+        assertThat(fra.put("/v1/queries/l3@fra", large).at("/reason")).isEqualTo("no_capacity");
+        assertThat(fra.put("/v1/queries/l4@iad", large.replace("70}", "700}")).at("/reason"))
+                .isEqualTo("never_fits");
+        String patient = large.replace("60,", "60, \"max_wait_s\": 99,");
+        assertThat(fra.put("/v1/queries/l5@fra?timeout_s=1", patient).status()).isEqualTo(202);
+
+        assertThat(listed("state=running")).containsExactly("l1@iad", "l2@fra");
+        assertThat(listed("site=iad")).containsExactly("l2@fra");
+        assertThat(listed("state=refused")).containsExactly("l4@iad", "l3@fra");
+        assertThat(listed("state=refused&reason=no_capacity&site=fra")).containsExactly("l3@fra");
+        assertThat(listed("state=refused&to=2020-01-01")).isEmpty();
+        assertThat(listed("state=waiting&reason=no_capacity")).containsExactly("l5@fra");
+        assertThat(iad.get("/v1/queries/l4@iad/query").at("/inputs/0/cores")).isEqualTo("700.0");
+        assertThat(iad.get("/v1/queries/l5@fra/query").status()).isEqualTo(404);
+        Reply day = iad.get("/v1/activity?tenant=listed");
+        assertThat(day.at("/tenants/0/millicores")).isEqualTo("74000");
+        assertThat(day.json().at("/tenants/0/refused").toString()).isEqualTo("{\"never_fits\":1,\"no_capacity\":1}");
+        for (String fault : List.of("state=done", "site=frx", "reason=congested", "cursor=x", "from=noon", "limit=0")) {
+            assertThat(iad.get("/v1/queries?" + fault).at("/field")).isEqualTo(fault.split("=", -1)[0]);
+        }
+        fra.batch(op("cancel", "l5@fra"), op("cancel", "l2@fra"));
+        fra.batch(op("cancel", "l1@iad"));
+    }
+
+    /** One to a page, so that the cursor is tried too. */
+    private static List<String> listed(String filter) {
+        List<String> ids = new ArrayList<>();
+        String cursor = "";
+        do {
+            Reply page = iad.get("/v1/queries?tenant=listed&limit=1&" + filter + cursor);
+            assertThat(page.json().get("missing_cells")).as(page.text()).isEmpty();
+            ids.addAll(page.json().findValuesAsText("id"));
+            cursor = page.json().has("next") ? "&cursor=" + page.at("/next") : "";
+        } while (!cursor.isEmpty());
+        return ids;
     }
 
     @Test

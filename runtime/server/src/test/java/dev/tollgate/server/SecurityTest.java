@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -139,6 +140,41 @@ class SecurityTest {
                             .status())
                     .isEqualTo(409);
         }
+    }
+
+    @Test
+    void listsAndTheLastDayShowEachTokenOnlyWhatItMaySee() throws Exception {
+        String ofA = Tokens.add(tokens, "a", Set.of(Grant.QUERIES), "a");
+        String reader = Tokens.add(tokens, "reader", Set.of(Grant.EVENTS), null);
+        String scraper = Tokens.add(tokens, "scraper", Set.of(), null);
+        nodes.replica("us", "iad", "us");
+        certify("us", authority, "127.0.0.1", authority);
+        Node.ReplicaStarter real = nodes.deciding();
+        Calls nobody = startSecured(real);
+        nodes.start(real, "us");
+        Function<String, Calls> as = secret -> nobody.with("Authorization", "Bearer " + secret);
+        String huge = query("").replace("4}", "4000}");
+        for (String id : List.of("a:1@fra", "b:1@fra", "ab:1@fra")) {
+            await(() -> as.apply(everyTenant).put("/v1/queries/" + id, huge).status() == 200);
+        }
+        as.apply(everyTenant).put("/v1/queries/for-a@fra", huge.replace("60,", "60, \"tenant\": \"a\","));
+
+        String refused = "/v1/queries?state=refused";
+        for (String all : List.of(everyTenant, reader)) {
+            assertThat(as.apply(all).get(refused).json().get("queries")).hasSize(4);
+            assertThat(as.apply(all).get("/v1/activity").json().findValuesAsText("tenant"))
+                    .containsExactly("a", "ab", "b");
+        }
+        Calls tenant = as.apply(ofA);
+        assertThat(tenant.get(refused).json().findValuesAsText("id")).containsExactly("a:1@fra");
+        assertThat(tenant.get("/v1/activity").json().findValuesAsText("tenant")).containsExactly("a");
+        for (String other : List.of(refused + "&tenant=b", "/v1/activity?tenant=b", "/v1/queries/b:1@fra/query")) {
+            assertThat(tenant.get(other).status()).as(other).isEqualTo(403);
+            assertThat(as.apply(scraper).get(other).status()).as(other).isEqualTo(403);
+            assertThat(nobody.get(other).status()).as(other).isEqualTo(401);
+        }
+        assertThat(as.apply(scraper).get(refused).status()).isEqualTo(403);
+        assertThat(as.apply(scraper).get("/v1/activity").json().get("tenants")).isEmpty();
     }
 
     @Test

@@ -109,7 +109,7 @@ final class StatusCommand extends ClientCommand {
         TextTable table = new TextTable("RESOURCE", "FULL>", "RESERVED>", "CAPACITY>", "PRICE>", "");
         resources.stream()
                 .sorted(Comparator.comparing(StatusCommand::isClosed)
-                        .thenComparing(one -> trouble(one).isEmpty())
+                        .thenComparing(one -> one.reachable() && one.healthy() >= one.capacity())
                         .thenComparingDouble(one -> -(double) one.reserved() / Math.max(1, one.capacity())))
                 .limit(all ? Long.MAX_VALUE : FULLEST)
                 .forEach(one -> table.row(

@@ -25,6 +25,8 @@ import picocli.CommandLine.ScopeType;
             SubmitCommand.class,
             ExplainCommand.class,
             StatusCommand.class,
+            QueriesCommand.class,
+            ActivityCommand.class,
             CancelCommand.class,
             TopologyCommand.class,
             FenceCommand.class,

@@ -10,6 +10,8 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -92,6 +94,10 @@ final class Wording {
             caveats.add(amount(resource.name(), resource.held()) + " held for waiting queries");
         }
         return String.join(", ", caveats);
+    }
+
+    static String time(Instant time) {
+        return time.truncatedTo(ChronoUnit.SECONDS).toString();
     }
 
     static String duration(double seconds) {

@@ -73,6 +73,7 @@ class ProblemsIT {
         awaitProblems("link_unreachable a>c", "replica_silent " + follower);
         assertThat(tollgate("status").expect(0))
                 .contains("The link a>c is cut", follower + " does not answer", "2 of 3");
+        Poll.until(Duration.ofSeconds(60), () -> get("/v1/activity").toString().contains("a>c"));
 
         cluster.restart(follower);
         cluster.wan().heal();
@@ -115,13 +116,43 @@ class ProblemsIT {
         assertThat(tollgate("status").expect(1)).containsPattern("d +\\? +\\? .* unknown");
     }
 
+    @Test
+    @Order(4)
+    void afterwardsItIsAllOnRecordThoughTheLeaderThatSawItIsDead() throws Exception {
+        assertThat(submit("too-late@a", "e", 1, 0).path("reason").asText()).isEqualTo("unreachable");
+        assertThat(tollgate("queries").expect(1))
+                .contains("from-west@a", "The cell east did not answer")
+                .doesNotContain("own@d");
+        cluster.wan().heal();
+        awaitView(view -> view.get("problems").size() == 1);
+        Poll.until(
+                Duration.ofSeconds(60),
+                () -> get("/v1/activity")
+                        .get("incidents")
+                        .valueStream()
+                        .allMatch(incident -> incident.has("end")
+                                || incident.get("kind").asText().equals("replica_silent")));
+        assertThat(tollgate("activity").expect(0))
+                .containsPattern("\\d s +The link a>c is cut\\. +west")
+                .containsPattern("\\d s +The cell east does not answer\\. +west")
+                .containsPattern("\\d s +The cell west changed its leader")
+                .containsPattern("default +3 +125 .* 1 unreachable");
+        assertThat(tollgate("queries", "refused", "--site", "e", "--reason", "unreachable")
+                        .expect(0))
+                .contains("too-late@a");
+    }
+
     private static void admit(String id, String site, int cores) throws Exception {
-        String query = """
-                {"duration_s": 600, "lease_s": 600, "value": 1e9, "max_wait_s": 60,
-                 "inputs": [{"sites": ["%s"], "allowed_sites": ["%1$s"], "gb": 0, "cores": %d}]}""";
-        JsonNode record = call(HttpRequest.newBuilder(URI.create(url + "/v1/queries/" + id + "?timeout_s=90"))
-                .PUT(HttpRequest.BodyPublishers.ofString(query.formatted(site, cores))));
+        JsonNode record = submit(id, site, cores, 60);
         assertThat(record.path("decision").asText()).as("%s", record).isEqualTo("admit");
+    }
+
+    private static JsonNode submit(String id, String site, int cores, int waitS) throws Exception {
+        String query = """
+                {"duration_s": 600, "lease_s": 600, "value": 1e9, "max_wait_s": %3$d,
+                 "inputs": [{"sites": ["%1$s"], "allowed_sites": ["%1$s"], "gb": 0, "cores": %2$d}]}""";
+        return call(HttpRequest.newBuilder(URI.create(url + "/v1/queries/" + id + "?timeout_s=90"))
+                .PUT(HttpRequest.BodyPublishers.ofString(query.formatted(site, cores, waitS))));
     }
 
     private static void awaitProblems(String... expected) throws Exception {

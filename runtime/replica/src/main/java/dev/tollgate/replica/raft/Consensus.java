@@ -6,6 +6,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.CapacityView;
+import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.refill.CheckpointService;
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
@@ -224,6 +225,10 @@ public final class Consensus implements AutoCloseable {
     /** Whether a stored file is damaged, and not yet replaced. */
     public boolean isDamaged() {
         return keeper.isDamaged();
+    }
+
+    public Activity activity() {
+        return machine.activity();
     }
 
     public DiskHistory history() {

@@ -5,6 +5,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
@@ -50,7 +51,12 @@ final class LedgerMachine extends BaseStateMachine {
     private @Nullable Proposal appended;
 
     /** All that is replaced when a checkpoint is loaded. */
-    private record State(DiskHistory history, Ledger ledger, CheckpointSchedule schedule, Proposal.Joiner pieces) {}
+    private record State(
+            DiskHistory history,
+            Activity activity,
+            Ledger ledger,
+            CheckpointSchedule schedule,
+            Proposal.Joiner pieces) {}
 
     LedgerMachine(
             DataFolder data,
@@ -83,7 +89,8 @@ final class LedgerMachine extends BaseStateMachine {
             }
             setLastAppliedTermIndex(RaftMessages.termIndex(latest.position()));
         }
-        return new State(history, new Ledger(snapshot, history), schedule, new Proposal.Joiner());
+        Activity activity = new Activity(snapshot, latest == null ? null : latest.activity(), history);
+        return new State(history, activity, new Ledger(snapshot, activity), schedule, new Proposal.Joiner());
     }
 
     /** Ratis calls this just before it loads its log. */
@@ -91,6 +98,10 @@ final class LedgerMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage) throws IOException {
         super.initialize(server, group, raftStorage);
         StaleLog.dropIfBefore(getLastAppliedTermIndex().getIndex(), raftStorage);
+    }
+
+    Activity activity() {
+        return state.activity;
     }
 
     DiskHistory history() {
@@ -146,12 +157,13 @@ final class LedgerMachine extends BaseStateMachine {
         if (applied == null) {
             listener.lost(batch.epoch());
         } else {
+            now.activity.applied(batch);
             listener.applied(applied);
         }
         if (now.schedule.applied(bytes.size())) {
             Position position = new Position(entry.getTerm(), entry.getIndex());
             Future<?> unused = now.history
-                    .checkpoint(checkpoints, position, now.ledger.snapshot())
+                    .checkpoint(checkpoints, position, now.ledger.snapshot(), now.activity.stored())
                     .thenAccept(saved -> {
                         storage.saved(saved.position());
                         now.schedule.saved(saved);

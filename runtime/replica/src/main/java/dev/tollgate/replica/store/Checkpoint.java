@@ -2,9 +2,11 @@ package dev.tollgate.replica.store;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.replica.activity.Activity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -13,14 +15,17 @@ import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
- * A folder that holds the whole state at one position of the log: the history's tables, and the ledger.
+ * A folder that holds the whole state at one position of the log: the history's tables, the ledger, and the last day's activity.
  *
  * @param ledgerBytes the size of the one part that each checkpoint writes anew
  */
 public record Checkpoint(Path folder, Position position, List<Path> files, Manifest manifest, long ledgerBytes) {
     static final String LEDGER = "ledger.smile";
+    private static final String ACTIVITY = "activity.smile";
 
     public static Checkpoint at(Path folder) throws IOException {
         // Release 0.1.0 left a digest beside each file that it received.
@@ -72,16 +77,40 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
         ledger();
     }
 
-    /** GZIP is here for its checksum as much as for the size. */
     static void writeLedger(Path folder, Snapshot ledger) throws IOException {
-        try (OutputStream out = new QuickGzip(Files.newOutputStream(folder.resolve(LEDGER)))) {
-            out.write(Binary.encode(ledger));
-        }
+        write(folder.resolve(LEDGER), ledger);
+    }
+
+    static void writeActivity(Path folder, Activity.Stored activity) throws IOException {
+        write(folder.resolve(ACTIVITY), activity);
     }
 
     public Snapshot ledger() throws IOException {
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(folder.resolve(LEDGER)), 1 << 16)) {
-            return Binary.decode(in.readAllBytes(), Snapshot.class);
+        return read(folder.resolve(LEDGER), Snapshot.class);
+    }
+
+    /** Null if an earlier release wrote it, or the file is damaged: no decision rests on it, so it stops no start. */
+    public Activity.@Nullable Stored activity() {
+        Path file = folder.resolve(ACTIVITY);
+        try {
+            return Files.exists(file) ? read(file, Activity.Stored.class) : null;
+        } catch (IOException | UncheckedIOException fault) {
+            LoggerFactory.getLogger(Checkpoint.class)
+                    .warn("{} cannot be read, so the last day starts anew.", file, fault);
+            return null;
+        }
+    }
+
+    /** GZIP is here for its checksum as much as for the size. */
+    private static void write(Path file, Object value) throws IOException {
+        try (OutputStream out = new QuickGzip(Files.newOutputStream(file))) {
+            out.write(Binary.encode(value));
+        }
+    }
+
+    private static <T> T read(Path file, Class<T> type) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
+            return Binary.decode(in.readAllBytes(), type);
         }
     }
 
@@ -91,7 +120,7 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
             Path copy = target.resolve(file.getFileName());
             if (isTable(file)) {
                 Files.createLink(copy, file);
-            } else if (!file.endsWith(LEDGER) && !file.endsWith(Manifest.FILE)) {
+            } else if (!file.endsWith(LEDGER) && !file.endsWith(ACTIVITY) && !file.endsWith(Manifest.FILE)) {
                 Files.copy(file, copy);
             }
         }

@@ -2,6 +2,7 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.model.Query;
 import dev.tollgate.transport.Tokens;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whom a request acts for. Where tokens are required, a tenant owns the IDs that begin with its name and a colon, and
@@ -9,9 +10,10 @@ import dev.tollgate.transport.Tokens;
  * one exists.
  *
  * @param idsHaveOwners whether the cluster requires tokens. Which tokens exist never changes what a request means.
+ * @param readsHistory whether it has the grant {@code events}, which shows every tenant's queries
  */
-record Caller(String tenant, boolean idsHaveOwners) {
-    static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, false);
+record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
+    static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, false, true);
 
     void checkOwns(String id) {
         if (!actsForAll() && !ownerOf(id).equals(tenant)) {
@@ -43,7 +45,39 @@ record Caller(String tenant, boolean idsHaveOwners) {
         return actsForAll() ? key : tenant + ":" + key;
     }
 
-    boolean actsForAll() {
+    boolean seesQueries() {
+        return readsHistory || !tenant.isEmpty();
+    }
+
+    void checkSeesQueries() {
+        if (!seesQueries()) {
+            throw new Refusal(
+                    403, "Authorization", "lacks the grants 'queries' and 'events'. Use a token that has one.");
+        }
+    }
+
+    String visibleIdPrefix() {
+        return seesAll() ? "" : tenant + ":";
+    }
+
+    /** The tenant that a list or a summary must keep to, given the one that was asked for. Null is all of them. */
+    @Nullable
+    String visibleTenant(@Nullable String asked) {
+        if (seesAll() || (asked == null && !seesQueries())) {
+            return asked;
+        }
+        checkSeesQueries();
+        if (asked != null && !asked.equals(tenant)) {
+            throw new Refusal(403, "tenant", "is not " + tenant + ", whose token this is. Leave it out.");
+        }
+        return tenant;
+    }
+
+    private boolean seesAll() {
+        return readsHistory || actsForAll();
+    }
+
+    private boolean actsForAll() {
         return tenant.equals(Tokens.EVERY_TENANT);
     }
 

@@ -3,6 +3,11 @@ package dev.tollgate.server.http;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.Deadline;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +55,23 @@ record Exchange(
             throw new InvalidInputException(name, "has the wrong form. Give a whole number, 0 or more.");
         }
         return text == null ? absent : Long.parseLong(text);
+    }
+
+    /** A {@code +} that was not escaped arrives as a space. */
+    @Nullable
+    Instant time(String name) {
+        String text = text(name);
+        try {
+            return text == null
+                    ? null
+                    : text.contains(":")
+                            ? OffsetDateTime.parse(text.replace(' ', '+')).toInstant()
+                            : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+        } catch (DateTimeParseException fault) {
+            throw new InvalidInputException(
+                    name,
+                    "has the wrong form. Give a day such as 2026-03-01, or a time with its zone: 2026-03-01T09:00Z.");
+        }
     }
 
     Deadline deadline() {

@@ -42,6 +42,7 @@ public final class Front {
         this.gate = gate;
         this.metrics = metrics;
         endpoints.addAll(new QueryEndpoints(cluster, metrics).endpoints());
+        endpoints.addAll(new ActivityEndpoints(cluster).endpoints());
         endpoints.addAll(new EstateEndpoints(cluster).endpoints());
         endpoints.addAll(new CellEndpoints(cluster).endpoints());
         endpoints.addAll(new NodeEndpoints(config, cluster, replica, metrics).endpoints());

@@ -82,6 +82,9 @@ public final class Gate {
             String name = grant.name().toLowerCase(Locale.ROOT);
             throw new Refusal(403, "Authorization", "lacks the grant '" + name + "'. Use a token that has it.");
         }
-        return new Caller(Objects.requireNonNullElse(token.tenant(), ""), true);
+        return new Caller(
+                Objects.requireNonNullElse(token.tenant(), ""),
+                true,
+                token.grants().contains(Tokens.Grant.EVENTS));
     }
 }

@@ -7,6 +7,8 @@ final class Limits {
     static final int BATCH_OPS = 10_000;
     static final int PAGE_EVENTS = 10_000;
     static final int DEFAULT_PAGE_EVENTS = 1000;
+    static final int PAGE_QUERIES = 1000;
+    static final int DEFAULT_PAGE_QUERIES = 100;
     static final int CONNECTIONS = 20_000;
     static final int DEFAULT_TIMEOUT_S = 10;
     static final int LONGEST_TIMEOUT_S = 300;

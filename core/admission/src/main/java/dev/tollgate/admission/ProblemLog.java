@@ -1,0 +1,47 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Problem;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Writes what this leader sees to be wrong into the log, whenever that changes, so that it outlives the leader. */
+final class ProblemLog {
+    /** A new leader needs this long to find out what is silent. Sooner, it would report every problem as over. */
+    private static final long SETTLING = 3 * Timeline.SECOND;
+
+    private static final int MOST_PROBLEMS = 100;
+
+    private final LeaderContext term;
+    private final long settledAt;
+    private Set<String> seenLast = Set.of();
+    private @Nullable List<Problem> logged;
+
+    ProblemLog(LeaderContext term) {
+        this.term = term;
+        settledAt = term.time().now() + SETTLING;
+    }
+
+    /** A problem counts once two looks in a row have seen it, so a hiccup leaves no record. */
+    void look(CellReport report) {
+        List<Problem> seen = Problems.seenBy(term.stocks().estate(), report);
+        List<Problem> lasting = seen.stream()
+                .filter(problem -> seenLast.contains(key(problem)))
+                .limit(MOST_PROBLEMS)
+                .toList();
+        seenLast = seen.stream().map(ProblemLog::key).collect(Collectors.toSet());
+        if (term.time().now() >= settledAt
+                && term.stocks().estate().hasLevel(FeatureLevel.ONE)
+                && !lasting.equals(logged)) {
+            logged = lasting;
+            term.proposals().add(new Entry.Problems(term.node(), lasting), outcome -> {});
+        }
+    }
+
+    private static String key(Problem problem) {
+        return problem.kind() + " " + problem.subject();
+    }
+}

@@ -1,0 +1,288 @@
+package dev.tollgate.replica.activity;
+
+import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
+import static dev.tollgate.model.ActivityView.SLOTS;
+import static dev.tollgate.model.ActivityView.SLOT_MS;
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.History;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.ActivityView;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryFilter;
+import dev.tollgate.model.TenantLimit;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cell's running queries, and its last day in counts. It stands between the ledger and the history, and so sees each
+ * event without reading it back. One thread feeds it, and any may read.
+ */
+public final class Activity implements History {
+    /** Tenants' names are the clients' to choose. Those that the topology lists are counted apart in any case. */
+    static final int MOST_TENANTS = 500;
+
+    private static final long UNKNOWN_TIME = 0;
+
+    /**
+     * A query whose lease is held.
+     *
+     * @param seq that of its admission, or a lower number if an earlier release admitted it
+     * @param pooled whether it counts under {@link ActivityView#OTHER_TENANTS}
+     */
+    record Running(String id, long seq, long timeMs, String tenant, boolean pooled, long millicores, long kbps) {
+        @Nullable
+        Instant time() {
+            return timeMs == UNKNOWN_TIME ? null : Instant.ofEpochMilli(timeMs);
+        }
+    }
+
+    /** A stretch of the history, with both ends. */
+    record Span(long firstSeq, long lastSeq) {}
+
+    /** What a checkpoint keeps. It is a stored format. */
+    public record Stored(
+            long lastSeq,
+            long sinceMs,
+            long lastBatchMs,
+            List<Running> running,
+            List<TenantDay.Stored> tenants,
+            Incidents.Stored incidents) {}
+
+    private final History history;
+    private final Map<String, Running> running = new LinkedHashMap<>();
+    private final Map<String, TenantDay> tenants = new HashMap<>();
+    private final Incidents incidents;
+    private Set<String> listedTenants;
+    private long lastSeq;
+    private long sinceMs;
+    private long lastBatchMs;
+    private boolean heldLeases;
+
+    /** Without a stored copy that fits the ledger, the day starts anew, with the queries that are running. */
+    public Activity(Snapshot ledger, @Nullable Stored stored, History history) {
+        this.history = history;
+        listedTenants = listedIn(ledger.charter());
+        lastSeq = ledger.lastSeq();
+        String cell = ledger.charter().cells().get(ledger.cell()).name();
+        if (stored != null && stored.lastSeq == lastSeq) {
+            sinceMs = stored.sinceMs;
+            lastBatchMs = stored.lastBatchMs;
+            stored.tenants.forEach(day -> tenants.put(day.tenant(), new TenantDay(day)));
+            stored.running.forEach(this::hold);
+            incidents = new Incidents(cell, stored.incidents);
+        } else {
+            incidents = new Incidents(cell, new Incidents.Stored(List.of(), null, null));
+            long seq = -ledger.leases().size();
+            for (Snapshot.HeldLease lease : ledger.leases()) {
+                Decided admitted = requireNonNull(history.find(lease.id()));
+                hold(running(
+                        requireNonNull(admitted.query()),
+                        (Decision.Admission) admitted.decision(),
+                        seq++,
+                        UNKNOWN_TIME));
+            }
+        }
+        heldLeases = !running.isEmpty();
+    }
+
+    @Override
+    public @Nullable Decided find(String id) {
+        return history.find(id);
+    }
+
+    @Override
+    public void append(Event event) {
+        history.append(event);
+        count(event);
+    }
+
+    private synchronized void count(Event event) {
+        lastSeq = event.seq();
+        long nowMs = event.time().toEpochMilli();
+        moveTo(nowMs);
+        if (event instanceof Event.Admit admit) {
+            Running query = running(admit.query(), admit.decision(), lastSeq, nowMs);
+            TenantDay day = dayOf(query);
+            day.accrue(nowMs);
+            day.admitted(nowMs, admit.decision().placement().usd());
+            hold(query);
+        } else if (event instanceof Event.Release release) {
+            Running query = running.remove(release.id());
+            if (query != null) {
+                TenantDay day = dayOf(query);
+                day.accrue(nowMs);
+                day.hold(-1, -query.millicores, -query.kbps);
+            }
+        } else if (event instanceof Event.Reject reject && reject.query() != null) {
+            String tenant = reject.query().tenant();
+            day(hasRoomFor(tenant) ? tenant : OTHER_TENANTS)
+                    .refused(nowMs, reject.decision().reason(), lastSeq);
+        } else if (event instanceof Event.Amend amend) {
+            listedTenants = listedIn(amend.charter());
+        }
+    }
+
+    /** Called for each batch that the ledger has taken, after its events. */
+    public synchronized void applied(Batch batch) {
+        moveTo(batch.timeMs());
+        if (batch.seq() == 0) {
+            // Only held leases keep a leader logging, so without them nobody knows when the last one stopped.
+            incidents.epochOpened(heldLeases && lastBatchMs > 0 ? lastBatchMs : batch.timeMs(), batch.timeMs());
+        }
+        for (Entry entry : batch.entries()) {
+            if (entry instanceof Entry.Problems logged) {
+                incidents.logged(logged.leader(), logged.problems(), batch.timeMs());
+            }
+        }
+        if (lastBatchMs / SLOT_MS != batch.timeMs() / SLOT_MS) {
+            tenants.values().removeIf(day -> day.forgetFarFrom(batch.timeMs() / SLOT_MS));
+        }
+        lastBatchMs = batch.timeMs();
+        heldLeases = !running.isEmpty();
+    }
+
+    public synchronized Stored stored() {
+        return new Stored(
+                lastSeq,
+                sinceMs,
+                lastBatchMs,
+                List.copyOf(running.values()),
+                tenants.values().stream().map(TenantDay::stored).toList(),
+                incidents.stored());
+    }
+
+    /** This cell's part of the day that begins at {@code from}, for one tenant or for all. */
+    public ActivityView view(Instant from, @Nullable String tenant) {
+        List<TenantDay> days = new ArrayList<>();
+        List<ActivityView.Incident> known;
+        long nowMs;
+        long recordedSinceMs;
+        synchronized (this) {
+            tenants.values().stream()
+                    .filter(day -> tenant == null || day.tenant.equals(tenant))
+                    .forEach(day -> days.add(day.copy()));
+            known = incidents.since(from);
+            nowMs = lastBatchMs;
+            recordedSinceMs = sinceMs;
+        }
+        long[] admitted = new long[SLOTS];
+        long[] refused = new long[SLOTS];
+        List<ActivityView.TenantUse> uses = new ArrayList<>();
+        for (TenantDay day : days) {
+            day.accrue(nowMs);
+            uses.add(day.view(from.toEpochMilli() / SLOT_MS, nowMs, admitted, refused));
+        }
+        return new ActivityView(
+                from, SLOT_MS / 1000, Instant.ofEpochMilli(recordedSinceMs), admitted, refused, uses, known, List.of());
+    }
+
+    /** The oldest running queries after that seq which may match. */
+    synchronized List<Running> runningAfter(long seq, QueryFilter filter, int most) {
+        List<Running> found = new ArrayList<>();
+        for (Running query : running.values()) {
+            if (query.seq > seq && filter.mayMatch(query.id, query.tenant, query.time())) {
+                found.add(query);
+                if (found.size() == most) {
+                    break;
+                }
+            }
+        }
+        return found;
+    }
+
+    /** The stretches of the history that hold all the refusals which may match, the latest first. They may overlap. */
+    synchronized List<Span> refusalSpans(QueryFilter filter) {
+        long firstSlot = filter.from() == null ? Long.MIN_VALUE : filter.from().toEpochMilli() / SLOT_MS;
+        long lastSlot = filter.to() == null ? Long.MAX_VALUE : filter.to().toEpochMilli() / SLOT_MS;
+        Map<Long, Span> bySlot = new TreeMap<>();
+        for (TenantDay day : tenants.values()) {
+            if (filter.tenant() != null && !day.tenant.equals(filter.tenant()) && !day.tenant.equals(OTHER_TENANTS)) {
+                continue;
+            }
+            for (TenantDay.Slot slot : day.slots()) {
+                if (slot.number < firstSlot || slot.number > lastSlot) {
+                    continue;
+                }
+                slot.refusals.forEach((reason, refusals) -> {
+                    if (filter.reason() == null || filter.reason().equals(reason)) {
+                        bySlot.merge(
+                                slot.number,
+                                new Span(refusals.firstSeq(), refusals.lastSeq()),
+                                (one, other) -> new Span(
+                                        Math.min(one.firstSeq, other.firstSeq), Math.max(one.lastSeq, other.lastSeq)));
+                    }
+                });
+            }
+        }
+        return bySlot.values().stream()
+                .sorted(Comparator.comparingLong(Span::lastSeq).reversed())
+                .toList();
+    }
+
+    /** The record begins with the first time that the log tells. */
+    private void moveTo(long nowMs) {
+        if (sinceMs == UNKNOWN_TIME) {
+            sinceMs = nowMs;
+            tenants.replaceAll((tenant, day) -> new TenantDay(new TenantDay.Stored(tenant, nowMs, List.of())));
+            running.values().forEach(query -> dayOf(query).hold(1, query.millicores, query.kbps));
+        }
+    }
+
+    private Running running(Query query, Decision.Admission admission, long seq, long timeMs) {
+        Placement.Reserved reserved = admission.placement().reserved();
+        return new Running(
+                query.id(),
+                seq,
+                timeMs,
+                query.tenant(),
+                !hasRoomFor(query.tenant()),
+                sum(reserved.millicores()),
+                sum(reserved.kbps()));
+    }
+
+    private void hold(Running query) {
+        running.put(query.id, query);
+        dayOf(query).hold(1, query.millicores, query.kbps);
+    }
+
+    private boolean hasRoomFor(String tenant) {
+        return tenants.size() < MOST_TENANTS || tenants.containsKey(tenant) || listedTenants.contains(tenant);
+    }
+
+    private TenantDay dayOf(Running query) {
+        return day(query.pooled ? OTHER_TENANTS : query.tenant);
+    }
+
+    private TenantDay day(String tenant) {
+        return tenants.computeIfAbsent(tenant, name -> new TenantDay(new TenantDay.Stored(name, 0, List.of())));
+    }
+
+    private static Set<String> listedIn(ClusterConfig config) {
+        return config.topology().tenants().stream().map(TenantLimit::name).collect(Collectors.toSet());
+    }
+
+    private static long sum(Map<String, Long> amounts) {
+        long sum = 0;
+        for (long amount : amounts.values()) {
+            sum += amount;
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tollgate.replica.activity;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.WaitingQuery;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.QueryList;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Makes one page of a cell's queries. It reads the disk, but only so much for one page. */
+public final class QueryLister {
+    private static final int MOST_LOOKUPS = 20_000;
+    private static final int MOST_EVENTS = 100_000;
+    private static final int EVENTS_AT_ONCE = 1000;
+
+    /** The cell's history. */
+    public interface Events {
+        List<Event> read(long after, int limit);
+    }
+
+    private QueryLister() {}
+
+    /** The oldest first. A position is the seq of the admission. */
+    public static Answer.Listed running(Activity activity, Request.ListQueries request) {
+        int most = request.filter().site() == null ? request.limit() + 1 : MOST_LOOKUPS;
+        long position = request.after() == null ? Long.MIN_VALUE : request.after();
+        List<Activity.Running> candidates = activity.runningAfter(position, request.filter(), most);
+        List<Answer.Listed.Item> items = new ArrayList<>();
+        for (Activity.Running candidate : candidates) {
+            if (items.size() == request.limit()) {
+                return new Answer.Listed(items, position);
+            }
+            position = candidate.seq();
+            Decided decided = activity.find(candidate.id());
+            if (decided != null
+                    && decided.query() != null
+                    && request.filter().matches(decided.query(), decided.decision(), candidate.time())) {
+                items.add(new Answer.Listed.Item(
+                        position, QueryList.Row.of(decided.query(), decided.decision(), candidate.time())));
+            }
+        }
+        return new Answer.Listed(items, candidates.size() == most ? position : null);
+    }
+
+    /** The oldest first. A position is a place in the line, so pages may overlap or skip as the line moves. */
+    public static Answer.Listed waiting(List<WaitingQuery> line, Instant now, Request.ListQueries request) {
+        Function<WaitingQuery, Instant> since = waiting -> now.minusMillis(Math.round(1000 * waiting.waitedS()));
+        List<WaitingQuery> matches = line.stream()
+                .filter(waiting ->
+                        request.filter().matches(waiting.query(), waiting.lastRefusal(), since.apply(waiting)))
+                .sorted(Comparator.comparingDouble(WaitingQuery::waitedS).reversed())
+                .toList();
+        List<Answer.Listed.Item> items = new ArrayList<>();
+        long position = request.after() == null ? 0 : Math.max(0, request.after());
+        while (position < matches.size() && items.size() < request.limit()) {
+            WaitingQuery waiting = matches.get((int) position++);
+            items.add(new Answer.Listed.Item(
+                    position, QueryList.Row.of(waiting.query(), waiting.lastRefusal(), since.apply(waiting))));
+        }
+        return new Answer.Listed(items, position < matches.size() ? position : null);
+    }
+
+    /** The latest first. A position is the seq of the rejection. */
+    public static Answer.Listed refused(Activity activity, Events history, Request.ListQueries request) {
+        List<Answer.Listed.Item> items = new ArrayList<>();
+        long position = request.after() == null ? Long.MAX_VALUE : request.after();
+        int read = 0;
+        for (Activity.Span span : activity.refusalSpans(request.filter())) {
+            while (position > span.firstSeq()) {
+                if (items.size() == request.limit() || read >= MOST_EVENTS) {
+                    return new Answer.Listed(items, position);
+                }
+                long last = Math.min(position - 1, span.lastSeq());
+                long first = Math.max(span.firstSeq(), last - EVENTS_AT_ONCE + 1);
+                List<Event> page = history.read(first - 1, (int) (last - first + 1));
+                read += page.size();
+                position = first;
+                for (int index = page.size() - 1; index >= 0 && items.size() < request.limit(); index--) {
+                    if (page.get(index) instanceof Event.Reject reject
+                            && reject.query() != null
+                            && request.filter().matches(reject.query(), reject.decision(), reject.time())) {
+                        items.add(new Answer.Listed.Item(
+                                reject.seq(), QueryList.Row.of(reject.query(), reject.decision(), reject.time())));
+                        position = items.size() == request.limit() ? reject.seq() : first;
+                    }
+                }
+            }
+        }
+        return new Answer.Listed(items, null);
+    }
+}

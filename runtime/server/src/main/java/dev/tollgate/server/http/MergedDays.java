@@ -1,0 +1,106 @@
+package dev.tollgate.server.http;
+
+import dev.tollgate.model.ActivityView;
+import dev.tollgate.model.ActivityView.Incident;
+import dev.tollgate.model.ActivityView.TenantUse;
+import dev.tollgate.model.Estate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Adds up the cells' last days. */
+final class MergedDays {
+    private MergedDays() {}
+
+    static ActivityView of(
+            Estate estate,
+            Instant from,
+            Collection<ActivityView> days,
+            boolean withTenants,
+            List<String> missingCells) {
+        Map<String, TenantUse> tenants = new TreeMap<>();
+        long[] none = new long[ActivityView.SLOTS];
+        for (ActivityView day : withTenants ? days : List.<ActivityView>of()) {
+            for (TenantUse use : day.tenants()) {
+                TenantUse nothing =
+                        new TenantUse(use.tenant(), 0, 0, 0, 0, Map.of(), 0, none, none, estate.limitOf(use.tenant()));
+                tenants.put(use.tenant(), plus(tenants.getOrDefault(use.tenant(), nothing), use));
+            }
+        }
+        return new ActivityView(
+                from,
+                ActivityView.SLOT_MS / 1000,
+                days.stream()
+                        .map(ActivityView::recordedSince)
+                        .min(Comparator.naturalOrder())
+                        .orElse(from),
+                days.stream().map(ActivityView::admitted).reduce(none, MergedDays::plus),
+                days.stream().map(ActivityView::refused).reduce(none, MergedDays::plus),
+                List.copyOf(tenants.values()),
+                incidents(days),
+                missingCells);
+    }
+
+    /** Several cells see the same cell fall silent, and that is one incident. */
+    private static List<Incident> incidents(Collection<ActivityView> days) {
+        List<Incident> merged = new ArrayList<>();
+        Map<String, Integer> latestByMessage = new HashMap<>();
+        for (Incident next : days.stream()
+                .flatMap(day -> day.incidents().stream())
+                .sorted(Comparator.comparing(Incident::start))
+                .toList()) {
+            Integer index = latestByMessage.get(next.message());
+            Incident known = index == null ? null : merged.get(index);
+            if (index != null
+                    && known != null
+                    && (known.end() == null || known.end().isAfter(next.start()))) {
+                merged.set(index, joined(known, next));
+            } else {
+                latestByMessage.put(next.message(), merged.size());
+                merged.add(next);
+            }
+        }
+        merged.sort(Comparator.comparing(Incident::start).reversed());
+        return merged;
+    }
+
+    private static Incident joined(Incident first, Incident later) {
+        Instant end = first.end() == null || later.end() == null
+                ? null
+                : first.end().isAfter(later.end()) ? first.end() : later.end();
+        List<String> seenBy = Stream.concat(first.seenBy().stream(), later.seenBy().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        return new Incident(first.kind(), first.subject(), first.message(), first.start(), end, seenBy);
+    }
+
+    private static TenantUse plus(TenantUse sum, TenantUse more) {
+        Map<String, Long> refused = new TreeMap<>(sum.refused());
+        more.refused().forEach((reason, count) -> refused.merge(reason, count, Long::sum));
+        return new TenantUse(
+                sum.tenant(),
+                sum.running() + more.running(),
+                sum.millicores() + more.millicores(),
+                sum.kbps() + more.kbps(),
+                sum.admitted() + more.admitted(),
+                refused,
+                sum.usd() + more.usd(),
+                plus(sum.meanMillicores(), more.meanMillicores()),
+                plus(sum.meanKbps(), more.meanKbps()),
+                sum.limit());
+    }
+
+    private static long[] plus(long[] one, long[] other) {
+        return IntStream.range(0, one.length)
+                .mapToLong(slot -> one[slot] + other[slot])
+                .toArray();
+    }
+}

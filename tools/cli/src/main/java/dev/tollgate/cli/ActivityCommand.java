@@ -1,0 +1,85 @@
+package dev.tollgate.cli;
+
+import static dev.tollgate.client.BlockingClient.await;
+
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.ActivityView;
+import dev.tollgate.model.TenantLimit;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "activity",
+        description = "Shows the last day: what failed and when, and each tenant's use and refusals.")
+final class ActivityCommand extends ClientCommand {
+    @Option(names = "--json", description = "Prints it all, with the figures of every 5 minutes, as a line of JSON.")
+    boolean json;
+
+    @Override
+    int execute() throws IOException {
+        ActivityView day;
+        try (TollgateClient client = connect()) {
+            day = await(client.request("GET", "/v1/activity", null, ActivityView.class));
+        }
+        Instant since = day.recordedSince().isAfter(day.from()) ? day.recordedSince() : day.from();
+        List<String> lines = new ArrayList<>(List.of("Since %s: %,d admitted, %,d refused, %,d incidents."
+                .formatted(
+                        Wording.time(since),
+                        LongStream.of(day.admitted()).sum(),
+                        LongStream.of(day.refused()).sum(),
+                        day.incidents().size())));
+        lines.addAll(incidents(day.incidents()));
+        lines.addAll(tenants(day.tenants()));
+        print(json, day, lines);
+        day.missingCells().forEach(cell -> complain("The cell " + cell + " did not answer, so its part is left out."));
+        return day.missingCells().isEmpty() ? 0 : 1;
+    }
+
+    private static List<String> incidents(List<ActivityView.Incident> incidents) {
+        TextTable table = new TextTable("BEGAN", "LASTED>", "INCIDENT", "SEEN BY");
+        for (ActivityView.Incident incident : incidents) {
+            table.row(
+                    Wording.time(incident.start()),
+                    incident.end() == null
+                            ? "GOES ON"
+                            : Wording.duration(Duration.between(incident.start(), incident.end())
+                                            .toMillis()
+                                    / 1e3),
+                    incident.message(),
+                    String.join(", ", incident.seenBy()));
+        }
+        return table.lines();
+    }
+
+    private static List<String> tenants(List<ActivityView.TenantUse> tenants) {
+        TextTable table = new TextTable(
+                "TENANT", "RUNNING>", "CORES NOW>", "BUSIEST 5 MIN>", "GBIT/S NOW>", "ADMITTED>", "BILL>", "REFUSED");
+        for (ActivityView.TenantUse use : tenants) {
+            TenantLimit limit = use.limit();
+            table.row(
+                    use.tenant(),
+                    "%,d".formatted(use.running()),
+                    against(use.millicores() / 1e3, limit == null ? null : limit.maxCores()),
+                    Wording.number(LongStream.of(use.meanMillicores()).max().orElse(0) / 1e3),
+                    against(use.kbps() / 1e6, limit == null ? null : limit.maxGbps()),
+                    "%,d".formatted(use.admitted()),
+                    "$" + Wording.number(use.usd()),
+                    use.refused().entrySet().stream()
+                            .map(reason -> "%,d %s".formatted(reason.getValue(), reason.getKey()))
+                            .collect(Collectors.joining(", ")));
+        }
+        return table.lines();
+    }
+
+    private static String against(double held, @Nullable Double most) {
+        return Wording.number(held) + (most == null ? "" : " of " + Wording.number(most));
+    }
+}
