@@ -55,6 +55,10 @@ final class Connections {
         serve();
     }
 
+    boolean isEmpty() {
+        return closeAtUs.isEmpty();
+    }
+
     boolean anyWaiting() {
         return waiting.values().stream().anyMatch(users -> !users.isEmpty());
     }

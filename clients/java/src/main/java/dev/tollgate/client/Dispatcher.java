@@ -129,7 +129,8 @@ final class Dispatcher {
         // A 503 speaks for one node. A 429 mostly speaks for the cell, which other nodes would only load further.
         pauseUs += reply.status() == 429 ? retryAfterUs : 0;
         call.bar(node, nowUs + (retryAfterUs > 0 ? retryAfterUs : AVOID_US));
-        if (reply.status() != 429 && nowUs - call.sentUs > STALL_US) {
+        // A node that is down is avoided anyway. Once its cell has a leader again, it is the best place for the call.
+        if (reply.status() != 429 && node.up() && nowUs - call.sentUs > STALL_US) {
             call.stalledAt(node);
         }
         long soonestUs = Math.max(nowUs + pauseUs, call.barredUntilUs(choose(call, nowUs)));

@@ -47,6 +47,10 @@ final class Node {
     }
 
     void whenFree(Connections.User user) {
+        if (up && connections.isEmpty() && Dials.to(url).paused()) {
+            up = false;
+            lastFailure = "another client has just failed to connect to it";
+        }
         if (!up && Dials.to(url).paused()) {
             user.refuse(lastFailure);
             return;

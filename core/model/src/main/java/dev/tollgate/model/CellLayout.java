@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the sites into cells, and puts each cell's replicas where they commit soonest. */
 public final class CellLayout {
@@ -21,24 +22,30 @@ public final class CellLayout {
     private static final double FAR_MS = 1e6;
 
     private final List<Site> sites;
+    private final List<Link> links;
     private final RoundTrips trips;
 
     private CellLayout(Topology topology) {
         sites = topology.sites();
+        links = topology.links();
         trips = new RoundTrips(topology);
     }
 
-    public static List<Cell> byRegion(Topology topology, int replicas) {
+    public static List<Cell> byRegion(Topology topology, @Nullable Integer replicas) {
         return of(
                 topology,
                 (int) topology.sites().stream().map(Site::region).distinct().count(),
                 replicas);
     }
 
-    /** Starts from the regions, then joins the nearest or splits the largest until there are {@code count} cells. */
-    public static List<Cell> of(Topology topology, int count, int replicas) {
+    /**
+     * Starts from the regions, then joins the nearest or splits the largest until there are {@code count} cells.
+     *
+     * @param replicas of each cell, or null for as many as its surroundings allow
+     */
+    public static List<Cell> of(Topology topology, int count, @Nullable Integer replicas) {
         Require.between("cells", count, 1, topology.sites().size());
-        if (replicas != 3 && replicas != 5) {
+        if (replicas != null && replicas != 3 && replicas != 5) {
             throw new InvalidInputException("replicas", "is " + replicas + ". A cell has 3 or 5.");
         }
         CellLayout layout = new CellLayout(topology);
@@ -142,12 +149,30 @@ public final class CellLayout {
     }
 
     /** A decision pays the trip from its submitter, a commit and a probe, so the best leader has the least sum. */
-    private List<Integer> replicaSites(List<Integer> group, int replicas) {
+    private List<Integer> replicaSites(List<Integer> group, @Nullable Integer asked) {
+        int replicas = asked != null ? asked : defaultReplicas(group);
         int leader = Collections.min(
                 group,
                 Comparator.comparingDouble(site -> 2 * meanDistance(site, group)
                         + distance(site, withNeighbours(site, replicas).get(replicas / 2))));
-        return withNeighbours(leader, replicas);
+        int inside = sitesInRegionOf(leader);
+        if (2 * inside < replicas || inside >= replicas || sites.size() <= replicas || replicas == 3) {
+            return withNeighbours(leader, replicas);
+        }
+        List<Site> nearestFirst =
+                withNeighbours(leader, sites.size()).stream().map(sites::get).toList();
+        return OutsideReplicas.choose(nearestFirst, links, inside, replicas).stream()
+                .map(sites::indexOf)
+                .toList();
+    }
+
+    /** Five outlive any two failures. A region of two sites can commit by itself only with three. */
+    private int defaultReplicas(List<Integer> group) {
+        return sites.size() < 5 || group.stream().allMatch(site -> sitesInRegionOf(site) == 2) ? 3 : 5;
+    }
+
+    private int sitesInRegionOf(int site) {
+        return (int) all().filter(other -> region(other).equals(region(site))).count();
     }
 
     /** An estate with fewer sites than replicas has several replicas at one site. */

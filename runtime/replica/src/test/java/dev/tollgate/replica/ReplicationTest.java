@@ -149,17 +149,27 @@ class ReplicationTest {
 
     @Test
     void aBatchLargerThanALogEntryGoesInPieces() throws IOException {
+        submitBulkyAtOnce(60, 0);
+    }
+
+    /** Ratis by itself takes 64 MB, which is less than the leader does. These are 86. */
+    @Test
+    void asManyBulkyQueriesAsTheLeaderTakesCanBePendingAtOnce() throws IOException {
+        submitBulkyAtOnce(450, 900);
+    }
+
+    private void submitBulkyAtOnce(int count, long roundTripMs) throws IOException {
         String wide = "\u754c".repeat(1000);
         Map<String, String> labels =
                 IntStream.range(0, 64).boxed().collect(Collectors.toMap(key -> "k" + key, key -> wide));
-        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, roundTripMs).startAll()) {
             cell.awaitAgreement();
             int leader = cell.leader();
             List<CompletableFuture<Answer>> answers = new ArrayList<>();
-            for (int number = 0; number < 60; number++) {
+            for (int number = 0; number < count; number++) {
                 Query small = Samples.query("q" + number);
-                Query large =
-                        new Query(small.id(), 60, 1, "t", labels, "s0", 0, null, 600, null, false, small.inputs());
+                Query large = new Query(
+                        small.id(), 60, 1, "t" + number, labels, "s0", 0, null, 600, null, false, small.inputs());
                 answers.add(new CompletableFuture<>());
                 cell.get(leader).request(new Request.Submit(large, 30_000), answers.get(number)::complete);
             }

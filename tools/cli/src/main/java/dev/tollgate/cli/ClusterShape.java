@@ -12,7 +12,10 @@ final class ClusterShape {
     @Nullable
     Integer cells;
 
-    @Option(names = "--replicas", paramLabel = "3|5", description = "Replicas in each cell. Default: 3.")
+    @Option(
+            names = "--replicas",
+            paramLabel = "3|5",
+            description = "Replicas in each cell. Default: 5, or 3 in a small estate.")
     @Nullable
     Integer replicas;
 

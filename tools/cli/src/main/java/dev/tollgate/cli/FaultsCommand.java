@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         name = "faults",
         description = "Kills, pauses and cuts a 12-site cluster on this machine under load, and audits the promises.")
 final class FaultsCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "SCENARIO", description = "By default all of them, which takes about 45 minutes.")
+    @Parameters(paramLabel = "SCENARIO", description = "By default all of them, which takes over an hour.")
     private List<String> names = new ArrayList<>();
 
     @Option(names = "--list", description = "Lists the scenarios, and runs none.")
@@ -34,6 +34,9 @@ final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--cells", paramLabel = "N", description = "By default, one for each region.")
     private @Nullable Integer cells;
 
+    @Option(names = "--replicas", paramLabel = "3|5", description = "Where a scenario leaves it open. Default: 5.")
+    private @Nullable Integer replicas;
+
     @Option(names = "--base-port", paramLabel = "P", description = "The first port. By default a free range is picked.")
     private @Nullable Integer basePort;
 
@@ -46,6 +49,7 @@ final class FaultsCommand implements Callable<Integer> {
                 ? Scenarios.ALL
                 : names.stream().map(Scenarios::named).toList();
         Conditions conditions = Conditions.of(Estates.builtIn(), seed, perMinute, cells, basePort);
+        conditions = replicas == null ? conditions : conditions.withReplicas(replicas);
         boolean failed = false;
         for (Scenario scenario : scenarios) {
             System.out.printf("%-14s %s%n", scenario.name(), scenario.summary());

@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this replica starts an election. A follower that misses its leader polls all the others, which takes the
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * time. The votes themselves are asked and given by Raft's rules and the restart rule.
  */
 final class ElectionTimer {
+    private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
+
     /** A leader logs a tick five times a second, and sends a heartbeat twice. */
     private static final long SUSPECT_MS = 350;
 
@@ -119,6 +123,10 @@ final class ElectionTimer {
         } else if (millis(now - unableNanos) >= turnMs(members, polls, sign) && sign.equals(contact.last())) {
             dueTerm = term + 1;
             if (log.canStandNow()) {
+                LOG.info(
+                        "Starting the election of term {}, {} ms after the last sign of a leader.",
+                        term + 1,
+                        own.silenceMs());
                 allowElection(term + 1);
                 log.standNow();
             }

@@ -3,6 +3,8 @@ package dev.tollgate.replica.raft;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.transport.NodeConfig;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,10 +40,13 @@ public record Members(String self, Map<String, String> addresses, String preferr
                     "gives cell '" + cell.name() + "' the replicas " + sites.keySet() + ", but it was founded with "
                             + cell.replicaSites().size() + ". List them all, or five to make it grow.");
         }
-        String preferred = sites.keySet().stream()
-                .filter(name -> cell.replicaSites().get(0).equals(sites.get(name)))
-                .findFirst()
-                .orElse(sites.firstKey());
+        // The one where the cell was founded, unless that has been moved.
+        String preferred = Collections.min(
+                sites.keySet(),
+                Comparator.<String, Boolean>comparing(
+                                name -> !cell.replicaSites().get(0).equals(sites.get(name)))
+                        .thenComparing(name -> !cell.sites().contains(sites.get(name)))
+                        .thenComparing(Comparator.naturalOrder()));
         return new Members(config.name(), addresses, preferred);
     }
 

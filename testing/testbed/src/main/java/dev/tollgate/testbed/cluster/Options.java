@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What is asked of {@link LocalCluster#up}. Null keeps what the folder has, or takes the default in a new one.
  *
  * @param cells by default, one for each region
- * @param replicas in each cell: 3, the default, or 5
+ * @param replicas in each cell: 3 or 5; by default five, where the estate has the sites for them
  * @param agents at each site; by default 1
  * @param workers in all, spread over the sites; by default none
  * @param scale one byte of a query's data stands for this many; by default 1,000

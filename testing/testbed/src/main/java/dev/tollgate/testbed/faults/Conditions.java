@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seed picks the traffic and the faults. Real processes never repeat their timing.
  * @param cells null for one in each region
+ * @param replicas null for the default
  * @param pushy whether some queries outbid any price, which fills resources to the last unit but distorts the refusals
  * @param basePort null for any free range
  */
@@ -17,14 +18,14 @@ public record Conditions(
         long seed,
         double perMinute,
         @Nullable Integer cells,
-        int replicas,
+        @Nullable Integer replicas,
         Clocks.Mode clocks,
         boolean pushy,
         @Nullable Integer basePort) {
 
     public static Conditions of(
             Topology topology, long seed, double perMinute, @Nullable Integer cells, @Nullable Integer basePort) {
-        return new Conditions(topology, seed, perMinute, cells, 3, Clocks.Mode.TRUE, true, basePort);
+        return new Conditions(topology, seed, perMinute, cells, null, Clocks.Mode.TRUE, true, basePort);
     }
 
     Conditions withRateTimes(double factor) {
@@ -35,7 +36,7 @@ public record Conditions(
         return new Conditions(topology, seed, perMinute, topology.sites().size(), replicas, clocks, pushy, basePort);
     }
 
-    Conditions withReplicas(int count) {
+    public Conditions withReplicas(int count) {
         return new Conditions(topology, seed, perMinute, cells, count, clocks, pushy, basePort);
     }
 

@@ -37,4 +37,20 @@ final class DiskLosses {
         forgetful.repair();
         stage.endure(witness, 8);
     }
+
+    /** The same trap for five: three have the decisions, two of those die, and the third forgets them and meets the rest. */
+    static void ofFive(Stage stage) throws IOException, InterruptedException {
+        for (Damage damage : Damage.values()) {
+            List<Node> replicas = stage.leaderFirst(stage.any(stage.estate.cells()));
+            stage.disks.backUp(replicas.get(2));
+            Fault behind = stage.saboteur.cutOff(
+                    replicas.subList(3, 5).stream().map(Node::site).toList());
+            stage.pass(4);
+            Fault witnesses = stage.saboteur.kill(replicas.subList(0, 2));
+            Fault forgetful = stage.saboteur.killAndDamage(replicas.get(2), damage);
+            behind.repair();
+            forgetful.repair();
+            stage.endure(witnesses, 8);
+        }
+    }
 }

@@ -41,8 +41,13 @@ record Sample(List<Observed> queries) {
 
     /** Infinite if none was admitted. */
     double secondsToFirstAdmission(long sinceUs) {
+        return where(Observed::admitted).secondsToFirstDecision(sinceUs);
+    }
+
+    /** Of the queries that were sent since then. Infinite if none was decided. */
+    double secondsToFirstDecision(long sinceUs) {
         return queries.stream()
-                .filter(one -> one.admitted() && one.sentUs() >= sinceUs)
+                .filter(one -> one.decision() != null && one.sentUs() >= sinceUs)
                 .mapToDouble(one -> (one.answeredUs() - sinceUs) / 1e6)
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);

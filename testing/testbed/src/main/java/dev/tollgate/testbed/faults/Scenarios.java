@@ -6,11 +6,20 @@ import java.util.List;
 /** Every fault test, by name. */
 public final class Scenarios {
     public static final List<Scenario> ALL = List.of(
-            new Scenario("tour", "one fault of each main kind, quickly", Mixes::tour),
+            new Scenario("tour", "one fault of each main kind, quickly", Scenarios::withThree, Mixes::tour),
             new Scenario("leaders", "each leader is killed, paused and cut off", Outages::leaders),
             new Scenario("agents", "agents are killed and paused, and whole sites paused", Outages::agents),
             new Scenario("one-way", "links fail in one direction, and leaders go mute or deaf", Outages::oneWayCuts),
-            new Scenario("disks", "replicas come back with old, empty and torn disks", DiskLosses::all),
+            new Scenario(
+                    "disks",
+                    "replicas come back with old, empty and torn disks",
+                    Scenarios::withThree,
+                    DiskLosses::all),
+            new Scenario(
+                    "disks-five",
+                    "the same for five replicas, while others are down",
+                    asked -> asked.withReplicas(5),
+                    DiskLosses::ofFive),
             new Scenario("blackout", "every node is killed at once, three times", Outages::blackouts),
             new Scenario(
                     "five-replicas",
@@ -25,7 +34,7 @@ public final class Scenarios {
             new Scenario(
                     "clock-rates",
                     "monotonic clocks are up to a day apart, and run fast or slow",
-                    asked -> asked.withClocks(Clocks.Mode.ALL),
+                    asked -> withThree(asked).withClocks(Clocks.Mode.ALL),
                     Outages::clockRates),
             new Scenario(
                     "lowered",
@@ -35,7 +44,7 @@ public final class Scenarios {
             new Scenario(
                     "grab",
                     "a cell at each site, all wanting five times one cheap link",
-                    Conditions::withCellAtEachSite,
+                    asked -> withThree(asked).withCellAtEachSite(),
                     Contention::grab),
             new Scenario("site-crashes", "20 sites crash in the middle of placements", Recoveries::siteCrashes),
             new Scenario(
@@ -43,6 +52,28 @@ public final class Scenarios {
                     "each leader is killed at four times the traffic",
                     asked -> asked.withRateTimes(4).withPlainValues(),
                     Recoveries::leadersAtPeak),
+            new Scenario(
+                    "calm", "nothing fails, and the waits are timed", Conditions::withPlainValues, Failovers::calm),
+            new Scenario(
+                    "failover",
+                    "20 leaders are killed at four times the traffic",
+                    asked -> asked.withRateTimes(4).withPlainValues(),
+                    Failovers::killedLeaders),
+            new Scenario(
+                    "each-site",
+                    "each site is lost in turn, while the others hold short leases",
+                    Conditions::withPlainValues,
+                    Failovers::eachSite),
+            new Scenario(
+                    "restarts",
+                    "while a leader's site is down, the cell's other replicas restart in turn",
+                    Conditions::withPlainValues,
+                    Failovers::restartsBesideALostSite),
+            new Scenario(
+                    "two-sites",
+                    "two sites are lost at once, 12 times",
+                    Conditions::withPlainValues,
+                    Failovers::twoSites),
             new Scenario(
                     "region",
                     "a continent is cut off for 30 s",
@@ -56,10 +87,20 @@ public final class Scenarios {
             new Scenario(
                     "mix",
                     "12 rounds of overlapping faults of every kind, drawn from the seed",
-                    asked -> asked.withClocks(Clocks.Mode.WALL),
+                    asked -> withThree(asked).withClocks(Clocks.Mode.WALL),
+                    Mixes::random),
+            new Scenario(
+                    "mix-five",
+                    "the same with five replicas",
+                    asked -> asked.withReplicas(5).withClocks(Clocks.Mode.WALL),
                     Mixes::random));
 
     private Scenarios() {}
+
+    /** For scripts that leave a cell with a bare majority of three, which five would bear with ease. */
+    private static Conditions withThree(Conditions asked) {
+        return asked.withReplicas(3);
+    }
 
     public static Scenario named(String name) {
         List<String> names = ALL.stream().map(Scenario::name).toList();

@@ -9,9 +9,12 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.RoundTrips;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Poll;
 import java.io.IOException;
@@ -20,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
@@ -127,6 +131,20 @@ final class Stage {
 
     List<String> sites() {
         return estate.topology().sites().stream().map(Site::name).toList();
+    }
+
+    /** The largest group of sites that can still reach each other once these are lost. */
+    List<String> sitesInTouchWithout(Set<String> lost) {
+        List<Link> left = estate.topology().links().stream()
+                .filter(link -> !lost.contains(link.a()) && !lost.contains(link.b()))
+                .toList();
+        RoundTrips trips = new RoundTrips(new Topology(estate.topology().sites(), left));
+        return sites().stream()
+                .map(from -> sites().stream()
+                        .filter(to -> Double.isFinite(trips.millis(estate.siteIndex(from), estate.siteIndex(to))))
+                        .toList())
+                .max(Comparator.comparingInt(List::size))
+                .orElseThrow();
     }
 
     List<String> regionOf(String site) {

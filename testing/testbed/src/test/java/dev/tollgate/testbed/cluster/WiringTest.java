@@ -57,7 +57,7 @@ class WiringTest {
 
     @Test
     void gatesTakeNoPortsWhereLoopbackHasManyHosts() {
-        assertThat(wiring(Options.of(TOPOLOGY), true).portCount()).isEqualTo(1 + 9 * 3 + 12 * 2);
+        assertThat(wiring(Options.of(TOPOLOGY), true).portCount()).isEqualTo(1 + 15 * 3 + 12 * 2);
     }
 
     private static Wiring wiring(Options options, boolean manyHosts) {

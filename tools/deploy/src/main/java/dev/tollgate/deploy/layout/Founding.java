@@ -1,7 +1,5 @@
 package dev.tollgate.deploy.layout;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
@@ -12,15 +10,15 @@ import org.jspecify.annotations.Nullable;
  * The choices that are made once, when a cluster is founded.
  *
  * @param cells by default, one for each region
- * @param replicas in each cell: 3, the default, or 5
+ * @param replicas in each cell: 3 or 5. By default five, where the estate has the sites for them.
  */
 public record Founding(@Nullable Integer cells, @Nullable Integer replicas) {
     public static final Founding DEFAULT = new Founding(null, null);
 
     public ClusterConfig charter(Topology topology) {
-        int size = requireNonNullElse(replicas, 3);
         return ClusterConfig.found(
-                topology, cells == null ? CellLayout.byRegion(topology, size) : CellLayout.of(topology, cells, size));
+                topology,
+                cells == null ? CellLayout.byRegion(topology, replicas) : CellLayout.of(topology, cells, replicas));
     }
 
     /** Refuses what the logs of a cluster with this charter would contradict. */

@@ -1,0 +1,209 @@
+package dev.tollgate.replica.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Position;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.TimeDuration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What Ratis does without promising to, and this package leans on. docs/ratis.md has the whole list. Here a bare server
+ * "a" has two peers that never answer.
+ */
+@Timeout(60)
+class RatisInternalsTest {
+    private static final RaftGroupId GROUP = RaftGroupId.randomId();
+    private static final RaftGroupMemberId B = RaftGroupMemberId.valueOf(RaftPeerId.valueOf("b"), GROUP);
+
+    @TempDir
+    Path folder;
+
+    private RaftServer server;
+    private LocalLog log;
+
+    @AfterEach
+    void stop() throws IOException {
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    @Test
+    void aVoteRequestSavesItsTermThoughItIsRefused() throws IOException {
+        start(TimeDuration.ONE_DAY);
+        follow(1, "a", "b", "c");
+        log.saveTerm(7);
+        server.close();
+
+        start(TimeDuration.ONE_DAY);
+        assertThat(log.term()).isEqualTo(7);
+    }
+
+    @Test
+    void aFollowerTakesAnOrderToStandOnlyIfItsLogEndsInThePresentTerm() throws IOException {
+        start(TimeDuration.ONE_DAY);
+        follow(1, "a", "b", "c");
+        log.saveTerm(2);
+        assertThat(log.canStandNow()).isFalse();
+        log.standNow();
+        assertThat(log.term()).isEqualTo(2);
+
+        follow(2, "a", "b", "c");
+        assertThat(log.canStandNow()).isTrue();
+        log.standNow();
+        assertThat(log.term()).isEqualTo(3);
+    }
+
+    @Test
+    void aGrantedPreVoteCountsAsASignOfTheLeader() throws Exception {
+        start(TimeDuration.ONE_DAY);
+        follow(1, "a", "b", "c");
+        await(() -> silenceMs() > 3000);
+
+        server.requestVote(vote(1).toBuilder().setPreVote(true).build());
+
+        assertThat(silenceMs()).isLessThan(3000);
+    }
+
+    @Test
+    void aReplicaThatIsNoVoterShutsDownWhenItsTimerFires() throws Exception {
+        start(TimeDuration.ONE_SECOND);
+        follow(1, "b", "c", "d");
+
+        await(() -> !log.division().getInfo().isAlive());
+    }
+
+    @Test
+    void butNotWhileItsElectionsArePaused() throws Exception {
+        start(TimeDuration.ONE_SECOND);
+        follow(1, "b", "c", "d");
+        new Growth(log, null).guardNonVoter(new Members("a", Map.of(), "a"));
+
+        await(() -> log.division().getInfo().isCandidate());
+        Thread.sleep(500);
+        follow(2, "a", "b", "c", "d");
+        assertThat(log.division().getInfo().isFollower()).isTrue();
+    }
+
+    @Test
+    void aCandidateCountsAVoteThatNamesNoLogButNotOneFromAnEmptyLog() throws Exception {
+        Method counts = Class.forName("org.apache.ratis.server.impl.LeaderElection")
+                .getDeclaredMethod("nonEmptyLog", RequestVoteReplyProto.class);
+        counts.setAccessible(true);
+        start(TimeDuration.ONE_DAY);
+        RequestVoteReplyProto reply = server.requestVote(vote(1));
+
+        assertThat(counts.invoke(null, reply)).isEqualTo(false);
+        assertThat(counts.invoke(null, reply.toBuilder().clearLastEntry().build()))
+                .isEqualTo(true);
+    }
+
+    @Test
+    void anAddedFieldCrossesTheWireAndRatisPassesOverIt() throws IOException {
+        start(TimeDuration.ONE_DAY);
+        RequestVoteRequestProto plain = vote(1);
+        RequestVoteRequestProto signed = RequestVoteRequestProto.parseFrom(plain.toBuilder()
+                .setServerRequest(RaftMessages.signed(plain.getServerRequest(), 42))
+                .build()
+                .toByteArray());
+
+        assertThat(RaftMessages.incarnation(signed.getServerRequest())).isEqualTo(42);
+        assertThat(RaftMessages.incarnation(plain.getServerRequest())).isEqualTo(RaftMessages.NO_INCARNATION);
+        assertThat(server.requestVote(signed).getServerReply().getSuccess()).isTrue();
+    }
+
+    private void start(TimeDuration timeout) throws IOException {
+        ExitUtils.disableSystemExit();
+        DataFolder data = new DataFolder(folder, new Identity(Identity.FORMAT, "cluster", "eu"));
+        RaftProperties properties = Settings.of(data, "127.0.0.1:0", new Tuning(1 << 20, 1, Duration.ZERO, 1 << 20));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, timeout);
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, timeout.multiply(2));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, timeout.multiply(2));
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf("a"))
+                .setGroup(RaftGroup.valueOf(GROUP, List.of(peer("a"), peer("b"), peer("c"))))
+                .setStateMachine(new BaseStateMachine())
+                .setProperties(properties)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        server.start();
+        log = new LocalLog();
+        log.attach(server.getDivision(GROUP));
+    }
+
+    /** Takes a new leader's first entry from "b". */
+    private void follow(long term, String... voters) throws IOException {
+        RaftConfigurationProto.Builder conf = RaftConfigurationProto.newBuilder();
+        List.of(voters).forEach(name -> conf.addPeers(peer(name).getRaftPeerProto()));
+        Position last = log.last();
+        AppendEntriesRequestProto.Builder append = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(vote(term).getServerRequest())
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1)
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(term)
+                        .setIndex(last.index() + 1)
+                        .setConfigurationEntry(conf));
+        if (!last.equals(Position.NONE)) {
+            append.setPreviousLog(RaftMessages.termIndex(last).toProto());
+        }
+        server.appendEntries(append.build());
+    }
+
+    /** From "b", whose log is as long. */
+    private RequestVoteRequestProto vote(long term) {
+        RequestVoteRequestProto.Builder vote = RaftMessages.request(B, "a", term).toBuilder();
+        if (!log.last().equals(Position.NONE)) {
+            vote.setCandidateLastEntry(RaftMessages.termIndex(log.last()).toProto());
+        }
+        return vote.build();
+    }
+
+    private long silenceMs() {
+        return log.division()
+                .getInfo()
+                .getRoleInfoProto()
+                .getFollowerInfo()
+                .getLeaderInfo()
+                .getLastRpcElapsedTimeMs();
+    }
+
+    private static RaftPeer peer(String name) {
+        return RaftPeer.newBuilder().setId(name).setAddress("127.0.0.1:1").build();
+    }
+
+    /** The test's own time limit ends the wait. */
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(20);
+        }
+    }
+}
