@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * It spends at most the first half of that on saving money, so the rest is still there for finding any room at all.
  */
 final class CheaperLater {
-    private static final double DEFAULT_ADMISSION_USD = 1;
-
     /** A smaller saving is not worth the second plan that finds it. */
     private static final double LEAST_USD = 1;
 
@@ -58,7 +56,7 @@ final class CheaperLater {
         if (saving < LEAST_USD
                 || full.isEmpty()
                 || wait > givesUpAt(attempt) - time.now()
-                || saving < worthUsd(attempt) * wait / (attempt.waitsUntil - attempt.arrivedAt)) {
+                || saving < attempt.value * pricing.usdPerValue() * wait / (attempt.waitsUntil - attempt.arrivedAt)) {
             return null;
         }
         String message = "It waits for " + full.get(0).resource() + ", which saves $" + Math.round(saving) + ".";
@@ -77,11 +75,6 @@ final class CheaperLater {
             }
         }
         return longest;
-    }
-
-    private double worthUsd(Attempt attempt) {
-        Double admissionUsd = stocks.estate().topology().admissionUsd();
-        return attempt.value * (admissionUsd == null ? DEFAULT_ADMISSION_USD : admissionUsd);
     }
 
     /** The estate with nothing running, and with whatever is broken now. */

@@ -5,6 +5,8 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
@@ -36,15 +38,24 @@ final class Drafts {
             return new Draft(new Verdict.Refuse(refusal), null);
         }
 
-        static Draft of(Estate estate, Query query, Verdict verdict) {
-            return new Draft(
-                    verdict,
-                    verdict instanceof Verdict.Place place
-                            ? Claims.of(
-                                    estate,
-                                    query.tenant(),
-                                    place.admission().placement().reserved())
-                            : null);
+        /** Plans the query within its tenant's caps. */
+        static Draft of(Estate estate, Query query, double threshold, AvailableCapacity room, Planner planner) {
+            TenantLimit rules = estate.rulesOf(query.tenant());
+            if (!rules.allowsLease(query)) {
+                return refusing(Refusals.leaseTooLong(query, rules));
+            }
+            Query capped = rules.capBill(query);
+            Verdict verdict = planner.plan(capped, threshold, room);
+            if (verdict instanceof Verdict.Place place) {
+                return new Draft(
+                        verdict,
+                        Claims.of(
+                                estate,
+                                query.tenant(),
+                                place.admission().placement().reserved()));
+            }
+            Decision.Rejection refusal = ((Verdict.Refuse) verdict).rejection();
+            return refusing(capped.equals(query) ? refusal : Refusals.blameBillCap(refusal, rules));
         }
     }
 
@@ -134,9 +145,9 @@ final class Drafts {
             return null;
         }
         try {
-            Verdict verdict = planner.plan(attempt.query, attempt.value, stocks);
+            Draft draft = Draft.of(stocks.estate(), attempt.query, attempt.value, stocks, planner);
             attempt.planningTime = term.outbox().stopwatch() - before;
-            return Draft.of(stocks.estate(), attempt.query, verdict);
+            return draft;
         } catch (RuntimeException fault) {
             return null;
         }

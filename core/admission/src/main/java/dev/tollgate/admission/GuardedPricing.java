@@ -108,6 +108,10 @@ final class GuardedPricing {
         return ask(Pricing::notes, NOTHING);
     }
 
+    double usdPerValue() {
+        return ask(Pricing::usdPerValue, 1.0);
+    }
+
     double expectedS(Query query) {
         return ask(prices -> prices.expectedS(query), query.durationS());
     }

@@ -355,8 +355,7 @@ final class Pipeline implements Booking.Listener {
 
     private Drafts.Draft planNow(Query query, double threshold) {
         return takeovers.plan(
-                query,
-                () -> checked(query, Drafts.Draft.of(stocks.estate(), query, pricing.plan(query, threshold, stocks))));
+                query, () -> checked(query, Drafts.Draft.of(stocks.estate(), query, threshold, stocks, pricing::plan)));
     }
 
     /** Adds what the planner does not see: quotas, and cells that do not answer. */

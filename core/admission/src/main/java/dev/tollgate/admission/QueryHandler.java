@@ -113,11 +113,13 @@ final class QueryHandler implements Pipeline.Listener {
             reply.accept(obstacle);
             return null;
         }
-        TenantLimit limit = term.stocks().estate().limitOf(query.tenant());
-        double value =
-                limit == null || limit.maxValue() == null ? query.value() : Math.min(query.value(), limit.maxValue());
+        TenantLimit rules = term.stocks().estate().rulesOf(query.tenant());
         Attempt attempt = new Attempt(
-                query, value, isQuote ? 0 : query.maxWaitS(), term.time().stamp(), isQuote);
+                query,
+                rules.value(query),
+                isQuote ? 0 : rules.maxWaitS(query),
+                term.time().stamp(),
+                isQuote);
         if (!memory.tryAdd(attempt)) {
             reply.accept(OVER_ITS_SHARE);
             return null;

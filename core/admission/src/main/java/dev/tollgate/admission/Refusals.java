@@ -47,6 +47,24 @@ final class Refusals {
         return lost(booking.attempt.query, stock, needed);
     }
 
+    static Decision.Rejection leaseTooLong(Query query, TenantLimit limit) {
+        String message = "lease_s is above the tenant's max_lease_s of " + limit.maxLeaseS()
+                + ". Take a shorter lease and renew it.";
+        return new Decision.Rejection(query.id(), Reasons.OVER_QUOTA, false, null, List.of(), message);
+    }
+
+    /** The planner would advise raising {@code max_usd}, which cannot help. */
+    static Decision.Rejection blameBillCap(Decision.Rejection refusal, TenantLimit limit) {
+        if (!refusal.reason().equals(Reasons.OVER_BUDGET)) {
+            return refusal;
+        }
+        String message = "The transfers would cost more than the tenant's max_query_usd of " + limit.maxQueryUsd()
+                + (refusal.retryable() ? ". Try later, set max_wait_s," : ". Move less data,")
+                + " or ask for a higher cap.";
+        return new Decision.Rejection(
+                refusal.id(), Reasons.OVER_BUDGET, refusal.retryable(), null, refusal.blockedBy(), message);
+    }
+
     static Decision.Rejection plannerFailed(Query query) {
         String message =
                 "The planner failed on this query, which is a bug. The leader's log has the cause: please report it.";

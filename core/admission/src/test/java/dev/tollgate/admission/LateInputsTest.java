@@ -119,7 +119,7 @@ class LateInputsTest implements Outbox {
     @Test
     void aReleaseThatWasOnItsWayFromAnotherCellStillMakesRoom() {
         hearOfUse(10_000);
-        send(new Request.Submit(Query.of("q", 10, List.of(Input.of(List.of("s0"), 1, 10))), 10_000));
+        send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0"), 1, 10))), 10_000));
         passWithLiveSites(200);
         hear(0, 10_000, 0, null, List.of());
         settle();
@@ -132,8 +132,8 @@ class LateInputsTest implements Outbox {
         int slow = 0;
         for (int i = 0; i < 3000; i++) {
             hearOfUse(10_000);
-            List<Answer> answers =
-                    send(new Request.Submit(Query.of("q" + i, 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
+            List<Answer> answers = send(new Request.Submit(
+                    Query.of("q" + i + "@s1", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
             settle();
             slow += answers.isEmpty() ? 1 : 0;
             passWithLiveSites(50);

@@ -3,6 +3,7 @@ package dev.tollgate.admission;
 import static dev.tollgate.model.Reasons.CANCELLED;
 import static dev.tollgate.model.Reasons.NEVER_FITS;
 import static dev.tollgate.model.Reasons.NO_CAPACITY;
+import static dev.tollgate.model.Reasons.OVER_BUDGET;
 import static dev.tollgate.model.Reasons.OVER_QUOTA;
 import static dev.tollgate.model.Reasons.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +37,11 @@ class PipelineTest {
     private static final Topology TOPOLOGY = new Topology(
             List.of(new Site("a", "r", 1, 100), new Site("b", "r", 1, 100)),
             List.of(new Link("a", "b", 100, 1, 10)),
-            List.of(new TenantLimit("capped", 50.0, null, null)));
+            List.of(
+                    new TenantLimit("capped", 50.0, null, null),
+                    new TenantLimit("patient", null, null, null, 60.0, null, null),
+                    new TenantLimit("brief", null, null, null, null, 60.0, null),
+                    new TenantLimit("thrifty", null, null, null, null, null, 100.0)));
 
     static Stream<Case> deadlines() {
         return Stream.of(
@@ -189,8 +194,28 @@ class PipelineTest {
                         .expectBill("q", 200));
     }
 
+    static Stream<Case> tenantRules() {
+        Job full = job("full", 0, 100, 10);
+        return Stream.of(
+                new Case("a tenant's default wait applies")
+                        .with(full, job("q", 1, 1, 10).of("patient"))
+                        .expect("q", ADMIT, 10),
+                new Case("unless the query has its own")
+                        .with(full, job("q", 1, 1, 10).of("patient").waits(2))
+                        .expect("q", NO_CAPACITY, 3),
+                new Case("a lease above the cap is rejected without a wait")
+                        .with(job("q", 1, 1, 10).of("brief").waits(60))
+                        .expect("q", OVER_QUOTA, 1),
+                new Case("a bill within the cap is paid")
+                        .with(full, job("q", 1, 50, 100).moves(100).of("thrifty"))
+                        .expectBill("q", 100),
+                new Case("one above it is not")
+                        .with(full, job("q", 1, 50, 100).moves(101).of("thrifty"))
+                        .expect("q", OVER_BUDGET, 1));
+    }
+
     @ParameterizedTest(name = "{0}")
-    @MethodSource({"deadlines", "order", "heldRoom", "money"})
+    @MethodSource({"deadlines", "order", "heldRoom", "money", "tenantRules"})
     void holds(Case one) {
         one.cell.runUntil(210);
         one.checks.forEach(Runnable::run);

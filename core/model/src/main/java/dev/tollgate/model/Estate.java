@@ -127,6 +127,12 @@ public final class Estate {
         return resourceBetween[from][to];
     }
 
+    /** Like {@link #limitOf}, with no limits for a tenant that has none. */
+    public TenantLimit rulesOf(String tenant) {
+        TenantLimit limit = limits.isEmpty() ? null : limitOf(tenant);
+        return limit != null ? limit : TenantLimit.NONE;
+    }
+
     public @Nullable TenantLimit limitOf(String tenant) {
         TenantLimit own = limits.get(tenant);
         return own != null ? own : limits.get(TenantLimit.OTHERS);

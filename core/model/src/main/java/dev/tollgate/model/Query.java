@@ -211,6 +211,23 @@ public record Query(
                 replaces);
     }
 
+    public Query withMaxUsd(double other) {
+        return new Query(
+                id,
+                durationS,
+                value,
+                tenant,
+                labels,
+                resultSite,
+                maxWaitS,
+                other,
+                leaseS,
+                computeSites,
+                singleSite,
+                inputs,
+                replaces);
+    }
+
     public Query withLeaseS(double other) {
         return new Query(
                 id,

@@ -3,29 +3,68 @@ package dev.tollgate.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one tenant may hold and claim, over the whole estate.
+ * What one tenant may hold and claim, over the whole estate. None of it changes a query as it is stored and compared.
  *
  * @param name a tenant, or {@link #OTHERS}
  * @param maxValue a higher {@code value} counts as this much
+ * @param defaultMaxWaitS for queries that give no {@code max_wait_s}, or 0
+ * @param maxLeaseS a query with a longer {@code lease_s} is rejected
+ * @param maxQueryUsd counts as each query's {@code max_usd}, unless its own is lower
  */
 public record TenantLimit(
         String name,
         @Nullable Double maxCores,
         @Nullable Double maxGbps,
-        @Nullable Double maxValue) {
+        @Nullable Double maxValue,
+        @Nullable Double defaultMaxWaitS,
+        @Nullable Double maxLeaseS,
+        @Nullable Double maxQueryUsd) {
     /** Stands for all the tenants that are not listed. They share its cores and bandwidth. */
     public static final String OTHERS = "*";
 
+    static final TenantLimit NONE = new TenantLimit(OTHERS, null, null, null);
+
     public TenantLimit {
         Require.text("name", Require.present("name", name), Query.MAX_TEXT);
-        if (maxCores != null) {
-            Require.between("max_cores", maxCores, 0, 1e12);
-        }
-        if (maxGbps != null) {
-            Require.between("max_gbps", maxGbps, 0, 1e9);
-        }
-        if (maxValue != null) {
-            Require.between("max_value", maxValue, 0, Query.MAX_VALUE);
+        check("max_cores", maxCores, 0, 1e12);
+        check("max_gbps", maxGbps, 0, 1e9);
+        check("max_value", maxValue, 0, Query.MAX_VALUE);
+        check("default_max_wait_s", defaultMaxWaitS, 0, 86_400);
+        check("max_lease_s", maxLeaseS, 1, Query.MAX_LEASE_S);
+        check("max_query_usd", maxQueryUsd, 0, 1e15);
+    }
+
+    public TenantLimit(String name, @Nullable Double maxCores, @Nullable Double maxGbps, @Nullable Double maxValue) {
+        this(name, maxCores, maxGbps, maxValue, null, null, null);
+    }
+
+    public double value(Query query) {
+        return maxValue == null ? query.value() : Math.min(query.value(), maxValue);
+    }
+
+    public double maxWaitS(Query query) {
+        return query.maxWaitS() > 0 || defaultMaxWaitS == null ? query.maxWaitS() : defaultMaxWaitS;
+    }
+
+    /** The query as the planner is to see it. */
+    public Query capBill(Query query) {
+        return maxQueryUsd == null || (query.maxUsd() != null && query.maxUsd() <= maxQueryUsd)
+                ? query
+                : query.withMaxUsd(maxQueryUsd);
+    }
+
+    public boolean allowsLease(Query query) {
+        return maxLeaseS == null || query.leaseS() <= maxLeaseS;
+    }
+
+    /** Whether it has a setting that a node below {@link FeatureLevel#ONE} would ignore. */
+    boolean needsLevelOne() {
+        return !equals(new TenantLimit(name, maxCores, maxGbps, maxValue));
+    }
+
+    private static void check(String field, @Nullable Double value, double least, double most) {
+        if (value != null) {
+            Require.between(field, value, least, most);
         }
     }
 }

@@ -75,8 +75,7 @@ final class LeaderThread implements AutoCloseable {
     void request(Request request, Consumer<Answer> reply) {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
-        } else if (request instanceof Request.Submit submit
-                && shedTenants.contains(submit.query().tenant())) {
+        } else if (isShed(request)) {
             reply.accept(Leader.OVERLOADED);
         } else if (!enqueue(request, reply)) {
             reply.accept(OVERLOADED);
@@ -85,6 +84,11 @@ final class LeaderThread implements AutoCloseable {
         } else {
             wake();
         }
+    }
+
+    private boolean isShed(Request request) {
+        String tenant = Inbox.tenantOf(request);
+        return tenant != null && shedTenants.contains(tenant);
     }
 
     private boolean enqueue(Request request, Consumer<Answer> reply) {
@@ -186,7 +190,7 @@ final class LeaderThread implements AutoCloseable {
         Consumer<Inbox.Call> ask = call -> serving.request(call.request(), call.reply(), nowMicros());
         inbox.messages.take(OTHERS_PER_TURN, message -> serving.receive(message, nowMicros()));
         inbox.others.take(OTHERS_PER_TURN, ask);
-        inbox.queries.take(QUERIES_PER_TURN, ask);
+        inbox.takeQueries(QUERIES_PER_TURN, ask);
         long due = serving.advance(nowMicros(), System.currentTimeMillis());
         shedTenants = serving.overloadedTenants();
         return due;

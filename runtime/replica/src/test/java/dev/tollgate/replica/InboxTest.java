@@ -22,6 +22,9 @@ class InboxTest {
         assertThat(accepted).isEqualTo(Inbox.MAX_QUERIES);
         assertThat(inbox.offer(new Inbox.Call(new Request.Renew("held"), answers::add)))
                 .isTrue();
+        assertThat(inbox.offer(
+                        new Inbox.Call(new Request.Quote(Samples.query("q").withTenant("other")), unheard -> {})))
+                .isTrue();
         inbox.refuseAll(new Answer.Unavailable("closed"));
         assertThat(answers).hasSize(Inbox.MAX_QUERIES + 1);
         assertThat(inbox.offer(submit)).isTrue();

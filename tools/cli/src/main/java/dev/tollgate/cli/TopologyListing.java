@@ -93,11 +93,18 @@ final class TopologyListing {
         for (TenantLimit limit : estate.topology().tenants()) {
             quota(table, limit.name(), "max_cores", limit.maxCores(), Resource.coreQuotaName(limit.name()));
             quota(table, limit.name(), "max_gbps", limit.maxGbps(), Resource.bandwidthQuotaName(limit.name()));
-            if (limit.maxValue() != null) {
-                table.row(limit.name(), "max_value", Wording.number(limit.maxValue()), "", "", "");
-            }
+            setting(table, limit, "max_value", limit.maxValue());
+            setting(table, limit, "max_lease_s", limit.maxLeaseS());
+            setting(table, limit, "max_query_usd", limit.maxQueryUsd());
+            setting(table, limit, "default_max_wait_s", limit.defaultMaxWaitS());
         }
         return table;
+    }
+
+    private static void setting(TextTable table, TenantLimit limit, String field, @Nullable Double value) {
+        if (value != null) {
+            table.row(limit.name(), field, Wording.number(value), "", "", "");
+        }
     }
 
     private void quota(TextTable table, String tenant, String field, @Nullable Double most, String name) {

@@ -112,6 +112,9 @@ final class TopologyPreview {
             put(settings, subject, "max_cores", limit.maxCores());
             put(settings, subject, "max_gbps", limit.maxGbps());
             put(settings, subject, "max_value", limit.maxValue());
+            put(settings, subject, "max_lease_s", limit.maxLeaseS());
+            put(settings, subject, "max_query_usd", limit.maxQueryUsd());
+            put(settings, subject, "default_max_wait_s", limit.defaultMaxWaitS());
         }
         return settings;
     }

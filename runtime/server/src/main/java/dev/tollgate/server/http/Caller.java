@@ -81,7 +81,7 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
         return tenant.equals(Tokens.EVERY_TENANT);
     }
 
-    private static String ownerOf(String id) {
+    static String ownerOf(String id) {
         return id.substring(0, Math.max(0, id.indexOf(':')));
     }
 }

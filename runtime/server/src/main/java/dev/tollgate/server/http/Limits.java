@@ -15,7 +15,7 @@ final class Limits {
     static final int IDLE_CONNECTION_S = 2 * LONGEST_TIMEOUT_S;
     static final long BODY_ARRIVAL_MS = 30_000;
 
-    /** Renewals and endings have as many again to themselves, so no flood of queries can cost anyone a lease. */
+    /** Of each kind in {@link OpenRequests}, for a tenant that is alone. */
     static final int OPEN_OPS = 50_000;
 
     /** Bodies up to this size, which holds thousands of renewals, do not compete with larger ones for memory. */

@@ -34,11 +34,6 @@ record Op(
         id = query == null ? QueryId.check(id) : query.id();
     }
 
-    /** Whether it keeps or frees what is already held, and so must get through an overload. */
-    boolean tendsLease() {
-        return op != Exchange.Op.SUBMIT && op != Exchange.Op.GET;
-    }
-
     /** Throws a {@link Refusal} if the ID is not the caller's. */
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);

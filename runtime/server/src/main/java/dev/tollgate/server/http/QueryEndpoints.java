@@ -21,7 +21,6 @@ import dev.tollgate.server.routing.Deadline;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ final class QueryEndpoints {
     record Completion(@Nullable Actual actual) {}
 
     private static final Response TOO_MANY =
-            Response.of(new Answer.Overloaded("This node has " + Limits.OPEN_OPS + " such operations open."));
+            Response.of(new Answer.Overloaded("This tenant has its share of such operations open at this node."));
 
     /** Clients take these out of a path. Those that an earlier release decided still answer, but no more are made. */
     private static final Set<String> DOT_SEGMENTS = Set.of(".", "..");
@@ -41,8 +40,7 @@ final class QueryEndpoints {
 
     private final Cluster cluster;
     private final Metrics metrics;
-    private final Semaphore queryRoom = new Semaphore(Limits.OPEN_OPS);
-    private final Semaphore leaseRoom = new Semaphore(Limits.OPEN_OPS);
+    private final OpenRequests open = new OpenRequests();
 
     QueryEndpoints(Cluster cluster, Metrics metrics) {
         this.cluster = cluster;
@@ -87,17 +85,15 @@ final class QueryEndpoints {
             counted.accept(Response.problem(400, early.field(), early.problem()));
             return;
         }
-        Semaphore room = op.tendsLease() ? leaseRoom : queryRoom;
         Runnable ask = () -> askHome(
-                room,
                 op.id(),
                 request,
                 deadline,
                 request instanceof Request.Submit submit && caller.tenantIsImplied(submit.query())
-                        ? first -> retryWithoutTenant(first, submit, room, deadline, counted)
+                        ? first -> retryWithoutTenant(first, submit, deadline, counted)
                         : counted);
         if (DOT_SEGMENTS.contains(op.id()) && (op.op() == SUBMIT || op.op() == CANCEL)) {
-            askHome(room, op.id(), new Request.Get(op.id()), deadline, found -> {
+            askHome(op.id(), new Request.Get(op.id()), deadline, found -> {
                 if (found.status() == 200 || found.status() == 202) {
                     ask.run();
                 } else {
@@ -110,23 +106,23 @@ final class QueryEndpoints {
     }
 
     /** An earlier release stored no tenant if the ID's owner had no token. The ID is decided, so this records nothing. */
-    private void retryWithoutTenant(
-            Response first, Request.Submit submit, Semaphore room, Deadline deadline, Consumer<Response> done) {
+    private void retryWithoutTenant(Response first, Request.Submit submit, Deadline deadline, Consumer<Response> done) {
         if (first.status() == 409) {
             Query bare = submit.query().withTenant(Query.DEFAULT_TENANT);
-            askHome(room, bare.id(), new Request.Submit(bare, deadline.remainingMs()), deadline, done);
+            askHome(bare.id(), new Request.Submit(bare, deadline.remainingMs()), deadline, done);
         } else {
             done.accept(first);
         }
     }
 
-    private void askHome(Semaphore room, String id, Request request, Deadline deadline, Consumer<Response> done) {
-        if (!room.tryAcquire()) {
+    private void askHome(String id, Request request, Deadline deadline, Consumer<Response> done) {
+        OpenRequests.Slot slot = open.tryOpen(id, request, cluster.estate());
+        if (slot == null) {
             done.accept(TOO_MANY);
             return;
         }
         cluster.askHome(id, request, deadline, answer -> {
-            room.release();
+            slot.release();
             done.accept(Response.of(answer));
         });
     }
@@ -152,7 +148,7 @@ final class QueryEndpoints {
                 exchange.body(),
                 exchange.caller().ownId("quote" + cluster.estate().suffixOf(cluster.nearestCell())));
         Request request = new Request.Quote(exchange.caller().claim(query));
-        askHome(queryRoom, query.id(), request, exchange.deadline(), exchange::respond);
+        askHome(query.id(), request, exchange.deadline(), exchange::respond);
     }
 
     private void run(

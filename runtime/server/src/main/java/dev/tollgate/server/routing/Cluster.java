@@ -173,7 +173,7 @@ public final class Cluster {
     }
 
     private void ask(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
-        switchboard.ask(cell, request, deadline, answer -> {
+        switchboard.ask(cell, request, estate, deadline, answer -> {
             learn(cell, answer);
             if (answer instanceof Answer.Unavailable) {
                 askWhetherFenced(cell);
@@ -188,7 +188,8 @@ public final class Cluster {
         long due = fenceCheckDueMs.get();
         if (now >= due && estate.cellCount() > 1 && fenceCheckDueMs.compareAndSet(due, now + FENCE_CHECK_EVERY_MS)) {
             int other = (silent + ThreadLocalRandom.current().nextInt(1, estate.cellCount())) % estate.cellCount();
-            switchboard.ask(other, new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS), answer -> learn(other, answer));
+            switchboard.ask(
+                    other, new Request.Sync(), estate, Deadline.after(VIEW_TIMEOUT_MS), answer -> learn(other, answer));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Cell;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.Connection;
@@ -107,15 +108,16 @@ public final class Switchboard implements Agent.Network {
     }
 
     /** Answers exactly once, on any thread, by the deadline. */
-    public void ask(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
+    public void ask(int cell, Request request, Estate estate, Deadline deadline, Consumer<Answer> done) {
         CellRoute route = routes.get(cell);
         long nowMs = Monotonic.millis();
         // A query that may wait stays open for long, which says nothing about the cell's speed.
-        if (!(request instanceof Request.Submit submit && submit.query().maxWaitS() == 0)) {
+        if (!(request instanceof Request.Submit submit
+                && estate.rulesOf(submit.query().tenant()).maxWaitS(submit.query()) == 0)) {
             route.call(request, null, deadline, reply -> done.accept(reply.answer()));
-        } else if (route.throttle.enter(nowMs)) {
+        } else if (route.throttle.enter(submit.query().tenant(), nowMs)) {
             route.call(request, null, deadline, reply -> {
-                route.throttle.leave(reply.answer(), nowMs, Monotonic.millis());
+                route.throttle.leave(submit.query().tenant(), reply.answer(), nowMs, Monotonic.millis());
                 done.accept(reply.answer());
             });
         } else {

@@ -1,10 +1,11 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.FairShare;
 
 /**
  * Refuses new queries at this node while a cell is behind, so that the excess costs the cell nothing, and renewals
- * queue behind little. One large batch, or an election at a modest rate, passes untouched.
+ * queue behind little. Tenants that have little open are never the ones refused. One large batch, or an election at a modest rate, passes untouched.
  *
  * <p>The node may have a second's worth of the cell's answers open. While even the quickest answers are slow, they
  * have stood in a queue, and that allowance shrinks. Answers that are slow for their own reasons never shrink it.
@@ -24,6 +25,7 @@ final class Throttle {
     private static final long UNKNOWN = Integer.MAX_VALUE;
 
     private final int[] decidedBySlot = new int[SLOTS_A_SECOND];
+    private final FairShare shares = FairShare.ofTotal(Integer.MAX_VALUE);
     private long slot;
     private int decidedInLastSecond;
     private int open;
@@ -39,24 +41,26 @@ final class Throttle {
     private long refusedAtMs = Long.MIN_VALUE / 2;
 
     /** If it returns true, call {@link #leave} with the answer. */
-    synchronized boolean enter(long nowMs) {
+    synchronized boolean enter(String tenant, long nowMs) {
         moveTo(nowMs);
         boolean behind = open >= Math.max(ALWAYS_OPEN, decidedInLastSecond * allowanceMs / 1000);
         if (behind) {
             behindSinceMs = nowMs - lastBehindMs > PATIENCE_MS / 2 ? nowMs : behindSinceMs;
             lastBehindMs = nowMs;
         }
-        if ((behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
-                || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS)) {
+        boolean full = (behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
+                || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS);
+        if ((full && shares.isHeavy(tenant)) || !shares.tryTake(tenant, 1)) {
             return false;
         }
         open++;
         return true;
     }
 
-    synchronized void leave(Answer answer, long enteredMs, long nowMs) {
+    synchronized void leave(String tenant, Answer answer, long enteredMs, long nowMs) {
         moveTo(nowMs);
         open--;
+        shares.giveBack(tenant, 1);
         if (answer instanceof Answer.Overloaded) {
             refusedAtMs = nowMs;
         } else {

@@ -20,7 +20,7 @@ class ThrottleTest {
 
     @Test
     void takesALargeBatchWhole() {
-        assertThat(IntStream.range(0, 10_000).allMatch(op -> throttle.enter(op / 20)))
+        assertThat(IntStream.range(0, 10_000).allMatch(op -> throttle.enter("t", op / 20)))
                 .isTrue();
     }
 
@@ -31,13 +31,13 @@ class ThrottleTest {
         long longestLateWaitMs = 0;
         for (long ms = 0; ms < 10_000; ms++) {
             for (int offer = 0; offer < 6; offer++) {
-                if (throttle.enter(ms)) {
+                if (throttle.enter("t", ms)) {
                     open.add(ms);
                 }
             }
             for (int answer = 0; answer < 2 && !open.isEmpty(); answer++, decided++) {
                 longestLateWaitMs = ms < 5000 ? 0 : Math.max(longestLateWaitMs, ms - open.element());
-                throttle.leave(DECIDED, open.remove(), ms);
+                throttle.leave("t", DECIDED, open.remove(), ms);
             }
         }
 
@@ -53,7 +53,7 @@ class ThrottleTest {
             Map<Long, List<Long>> enteredByAnswer = new HashMap<>();
             for (long ms = 0; ms < 10_000; ms++) {
                 for (int waitMs : new int[] {quickest, 650, 650, 650, 650}) {
-                    boolean entered = fresh.enter(ms);
+                    boolean entered = fresh.enter("t", ms);
                     assertThat(entered || ms < 3000).isTrue();
                     if (entered) {
                         enteredByAnswer
@@ -62,7 +62,7 @@ class ThrottleTest {
                     }
                 }
                 for (long enteredMs : enteredByAnswer.getOrDefault(ms, List.of())) {
-                    fresh.leave(DECIDED, enteredMs, ms);
+                    fresh.leave("t", DECIDED, enteredMs, ms);
                 }
             }
         }
@@ -70,10 +70,20 @@ class ThrottleTest {
 
     @Test
     void heedsALeadersRefusalForAMoment() {
-        IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter(0));
-        throttle.leave(Leader.OVERLOADED, 0, 5);
+        IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter("t", 0));
+        throttle.leave("t", Leader.OVERLOADED, 0, 5);
 
-        assertThat(throttle.enter(6)).isFalse();
-        assertThat(throttle.enter(100)).isTrue();
+        assertThat(throttle.enter("t", 6)).isFalse();
+        assertThat(throttle.enter("t", 100)).isTrue();
+    }
+
+    @Test
+    void refusesOnlyTheTenantsThatHaveMuchOpen() {
+        IntStream.range(0, 1000).forEach(op -> throttle.enter("flood" + op % 2, 0));
+        throttle.leave("flood0", Leader.OVERLOADED, 0, 5);
+
+        assertThat(IntStream.range(0, 50)).allMatch(op -> throttle.enter("light", 6));
+        assertThat(throttle.enter("flood0", 6)).isFalse();
+        assertThat(throttle.enter("flood1", 6)).isFalse();
     }
 }
