@@ -38,6 +38,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <ratis.version>3.3.0</ratis.version>
+    <rocksdb.version>11.8.1</rocksdb.version>
     <slf4j.version>2.0.17</slf4j.version>
     <!-- Records that carry arrays do so for speed, and nothing compares them. -->
     <errorprone.flags>-XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF</errorprone.flags>
@@ -84,7 +85,7 @@
       <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
-        <version>11.8.1</version>
+        <version>${rocksdb.version}</version>
       </dependency>
       <dependency>
         <groupId>org.yaml</groupId>
@@ -217,6 +218,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- The container image, in tools/image/target/. -->
+      <id>image</id>
+      <modules>
+        <module>tools/image</module>
+      </modules>
+    </profile>
     <profile>
       <!-- The Spark extension. See docs/spark.md. -->
       <id>spark</id>

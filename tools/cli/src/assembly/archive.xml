@@ -29,6 +29,22 @@
         <include>examples/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/linux</directory>
+      <outputDirectory>lib</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/notices</directory>
+      <outputDirectory>notices</outputDirectory>
+      <includes>
+        <include>THIRD-PARTY.txt</include>
+        <include>*/META-INF/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/src/assembly/notices</directory>
+      <outputDirectory>notices</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>
@@ -40,6 +56,11 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>org.rocksdb:rocksdbjni</exclude>
+        <exclude>io.netty:netty-tcnative-boringssl-static:jar:osx-*:*</exclude>
+        <exclude>io.netty:netty-tcnative-boringssl-static:jar:windows-*:*</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -17,6 +17,12 @@ class ArchiveIT {
         String name = "tollgate-" + System.getProperty("tollgate.version");
         new Launch(folder, Stream.of("tar", "xzf", Launch.HOME.resolve("tools/cli/target/" + name + ".tar.gz")))
                 .expect(0);
+        assertThat(Launch.HOME
+                        .resolve("tools/cli/target/" + name + ".tar.gz")
+                        .toFile()
+                        .length())
+                .isLessThan(70_000_000);
+        assertThat(folder.resolve(name + "/notices/THIRD-PARTY.txt")).content().contains("RocksDB", "Vert.x", "Ratis");
         try (Launch demo =
                 new Launch(folder, Stream.of(folder.resolve(name + "/bin/tollgate"), "demo", "--seconds", 18))) {
             assertThat(demo.expect(0))

@@ -50,12 +50,16 @@ final class Launch implements AutoCloseable {
     }
 
     static Launch tollgate(Path folder, Object... arguments) throws IOException {
+        return new Launch(folder, command(arguments));
+    }
+
+    static Stream<Object> command(Object... arguments) {
         Stream<Object> java = Stream.of(
                 Path.of(System.getProperty("java.home"), "bin", "java"),
                 "-XX:TieredStopAtLevel=1",
                 "-jar",
                 HOME.resolve("tools/cli/target/lib/tollgate.jar"));
-        return new Launch(folder, Stream.concat(java, Stream.of(arguments)));
+        return Stream.concat(java, Stream.of(arguments));
     }
 
     /** A command for the local cluster in the folder's subfolder {@code cluster}. */

@@ -44,8 +44,8 @@ public record BenchReport(String row, long seed, Map<String, Double> figures, Li
         if (load.leasesLost() > 0) {
             faults.add(load.leasesLost() + " leases were lost");
         }
-        // A burst is larger than the estate, as storms are.
-        if (trial.burst == 0 && admittedPercent < LEAST_ADMITTED_PERCENT) {
+        // A burst is larger than the estate, as storms are, and a refill cuts a site off.
+        if (trial.burst == 0 && trial.row != Row.REFILL && admittedPercent < LEAST_ADMITTED_PERCENT) {
             faults.add("too few were admitted");
         }
         return faults;

@@ -22,10 +22,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Refills an emptied follower through two cuts, backs it up, and restores it, while its cell has a long history. */
+/** Refills an emptied follower through two cuts and a crash, backs it up, and restores it, while its cell has a long history. */
 final class RefillDrill {
     private static final Duration LIMIT = Duration.ofMinutes(30);
-    private static final long CUT_MS = 4000;
+
+    /** Longer than any timeout of the transfer. */
+    private static final long LONG_CUT_MS = 22_000;
 
     /** What is on the wire at a cut is sent twice, and Raft's own traffic shares the links. */
     private static final double MOST_SENT_PER_BYTE = 1.25;
@@ -63,15 +65,13 @@ final class RefillDrill {
         long sentBefore = bytesDeliveredToFollower();
         Stopwatch watch = new Stopwatch();
         cluster.restart(follower.name());
-        for (double share : new double[] {0.25, 0.6}) {
-            await(
-                    "copy " + share + " of the history",
-                    () -> bytesDeliveredToFollower() - sentBefore > share * historyBytes);
-            progress.accept("Cutting off " + follower.site() + "...");
-            cluster.wan().cut(Cuts.ofSites(follower.site()));
-            Thread.sleep(CUT_MS);
-            cluster.wan().heal();
-        }
+        cutAt(0.3, sentBefore);
+        cluster.kill(follower.name());
+        cluster.restart(follower.name());
+        cluster.wan().heal();
+        cutAt(0.6, sentBefore);
+        Thread.sleep(LONG_CUT_MS);
+        cluster.wan().heal();
         await("install the history", this::hasHistory);
         cluster.awaitReady(List.of(follower));
         figures.put("refill_s", watch.seconds());
@@ -82,6 +82,14 @@ final class RefillDrill {
         }
         await("free its disk", () -> !Files.exists(data.incoming()));
         figures.put("disk_per_byte", bytesOnDisk(data.root()) / historyBytes);
+    }
+
+    private void cutAt(double share, long sentBefore) throws IOException, InterruptedException {
+        await(
+                "copy " + share + " of the history",
+                () -> bytesDeliveredToFollower() - sentBefore > share * historyBytes);
+        progress.accept("Cutting off " + follower.site() + "...");
+        cluster.wan().cut(Cuts.ofSites(follower.site()));
     }
 
     private void backUpAndRestore() throws IOException, InterruptedException {
