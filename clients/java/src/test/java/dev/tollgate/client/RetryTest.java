@@ -136,7 +136,8 @@ class RetryTest extends ClientRig {
                 .isInstanceOfSatisfying(
                         TollgateException.class,
                         fault -> assertThat(fault.original()).isNotNull());
-        assertThat(recorded).hasSize(2);
+        // The third, without the holder's label, tells another query from another holder.
+        assertThat(recorded).hasSize(3).extracting(Exchange::query).doesNotHaveDuplicates();
     }
 
     @Test

@@ -11,11 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,8 +48,7 @@ final class Application extends SparkListener {
     /** The queries whose rows a SQL execution still reads, by its ID. */
     private final Map<Long, List<QueryRun>> inUse = new ConcurrentHashMap<>();
 
-    private final Set<CompletableFuture<?>> releases =
-            Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+    private final Map<Runnable, CompletableFuture<?>> releases = new ConcurrentHashMap<>();
     private double narrowestGbps;
     private long topologyNanos;
 
@@ -145,8 +141,8 @@ final class Application extends SparkListener {
     /** The analyst does not wait for a release, but the application's end does. */
     void inBackground(Runnable release) {
         CompletableFuture<?> done = CompletableFuture.runAsync(release, Application::onNewThread);
-        releases.add(done);
-        var unused = done.whenComplete((nothing, fault) -> releases.remove(done));
+        releases.put(release, done);
+        var unused = done.whenComplete((nothing, fault) -> releases.remove(release));
     }
 
     /** A new thread inherits its parent's job group, scheduler pool and SQL execution. */
@@ -167,7 +163,7 @@ final class Application extends SparkListener {
 
     @Override
     public void onApplicationEnd(SparkListenerApplicationEnd end) {
-        CompletableFuture.allOf(releases.toArray(new CompletableFuture<?>[0]))
+        CompletableFuture.allOf(releases.values().toArray(CompletableFuture[]::new))
                 .handle((nothing, fault) -> true)
                 .completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .join();

@@ -7,6 +7,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.sizing.Usage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class Demand {
     private static final double LEAST_GB = 64e-6;
 
     private static final double LEAST_DURATION_S = 0.5;
+    private static final String HOME_GROUP = "home";
 
     /** Sizes vary a little from file to file, and from run to run. */
     private static final double MARGIN = 1.05;
@@ -78,7 +80,7 @@ final class Demand {
         return requireNonNull(byWork.get(work));
     }
 
-    /** Whether a size that is known by now is beyond what was admitted. */
+    /** Whether a size that is known by now is beyond what was admitted, or an output would cross a lost site. */
     boolean isOutgrown(Placement placement) {
         return byWork.entrySet().stream().anyMatch(entry -> {
             Work work = entry.getKey();
@@ -104,11 +106,14 @@ final class Demand {
 
     private boolean exceedsOutput(Work work, int input, Placement placement) {
         Map<String, Double> shares = shares(placement, input);
-        return gbBySite(work).entrySet().stream()
-                .anyMatch(made -> !made.getKey().equals(home)
-                        && made.getValue()
-                                > shares.getOrDefault(made.getKey(), 0.0)
-                                        * inputs.get(input).outputGb());
+        boolean blocked = placement.parts().stream()
+                .anyMatch(part -> part.input() == input && !Collections.disjoint(part.resultRoute(), lost));
+        return blocked
+                || gbBySite(work).entrySet().stream()
+                        .anyMatch(made -> !made.getKey().equals(home)
+                                && made.getValue()
+                                        > shares.getOrDefault(made.getKey(), 0.0)
+                                                * inputs.get(input).outputGb());
     }
 
     /** Returns its cores. */
@@ -120,7 +125,7 @@ final class Demand {
         Map<Fragment, Integer> broadcasts = new HashMap<>();
         byWork.put(work, new Inputs(first, broadcasts, Map.of()));
         if (work.shards.isEmpty()) {
-            add("final steps", List.of(home), 0, cores, 0, null, List.of(home));
+            add("final steps", List.of(home), 0, cores, null, List.of(home));
             return cores;
         }
         Collection<Fragment> feeds = work.fragment.feeds.values();
@@ -135,20 +140,33 @@ final class Demand {
                     leads ? declared(expected.movedGb()) : 0,
                     work.fragment.kind == Fragment.Kind.SPLIT && cores > 1 && shard.canSplit(),
                     group,
-                    shard.folder().allowedSites()));
+                    living(shard.folder().allowedSites())));
         }
         for (Fragment feed : feeds) {
-            broadcasts.put(feed, add("broadcast", List.of(home), declared(madeGb(feed)), 0, 0, group, null));
+            broadcasts.put(feed, add("broadcast", List.of(home), declared(madeGb(feed)), 0, group, living(null)));
         }
         return cores;
     }
 
+    /** They are inputs that must go home, since a result's route cannot be kept away from a lost relay. */
     private void addToFetch(Work work) {
         Map<String, Integer> outputs = new HashMap<>();
+        if (inputs.stream().noneMatch(input -> HOME_GROUP.equals(input.group()))) {
+            add("gathering", List.of(home), 0, 0, HOME_GROUP, List.of(home));
+        }
         gbBySite(work)
                 .forEach((site, gb) ->
-                        outputs.put(site, add("output", List.of(site), 0, 0, declared(gb), null, List.of(site))));
+                        outputs.put(site, add("output", List.of(site), declared(gb), 0, HOME_GROUP, living(null))));
         byWork.put(work, new Inputs(-1, Map.of(), outputs));
+    }
+
+    /** Tollgate does not know of a site that has lost only its relay. */
+    private @Nullable List<String> living(@Nullable List<String> allowed) {
+        Collection<String> sites =
+                allowed == null ? application.settings.sites().keySet() : allowed;
+        return lost.isEmpty()
+                ? allowed
+                : sites.stream().filter(site -> !lost.contains(site)).toList();
     }
 
     private int add(
@@ -156,10 +174,9 @@ final class Demand {
             List<String> sites,
             double gb,
             int cores,
-            double outputGb,
             @Nullable String group,
             @Nullable List<String> allowed) {
-        inputs.add(new Input(name + "#" + inputs.size(), sites, gb, cores, outputGb, false, group, allowed));
+        inputs.add(new Input(name + "#" + inputs.size(), sites, gb, cores, 0, false, group, allowed));
         return inputs.size() - 1;
     }
 
@@ -206,7 +223,7 @@ final class Demand {
     /** The time in which the bytes that must cross do so in the query's share of a link, if each runs at its data. */
     private double transferS() {
         Map<String, Double> gbBySite = new HashMap<>();
-        Map<String, String> groupSites = new HashMap<>();
+        Map<String, String> groupSites = new HashMap<>(Map.of(HOME_GROUP, home));
         inputs.stream().sorted(Comparator.comparingDouble(input -> -input.gb())).forEach(input -> {
             String copy = input.sites().contains(home) ? home : input.sites().get(0);
             String site = input.group() == null ? copy : groupSites.computeIfAbsent(input.group(), key -> copy);

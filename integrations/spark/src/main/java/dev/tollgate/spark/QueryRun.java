@@ -7,7 +7,6 @@ import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Placement;
 import dev.tollgate.sizing.Usage;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
@@ -56,8 +54,8 @@ final class QueryRun implements AutoCloseable {
     private static final long WATCH_MS = 100;
     private static final int FETCHES_AT_ONCE = 8;
 
-    /** Something that runs on a thread of its own, and cannot finish if one of those sites is lost. */
-    private record Step(String jobTag, Set<String> sites, FutureTask<?> task) {}
+    /** Something on a thread of its own, which needs those sites and links, and executors at {@code computeSites}. */
+    private record Step(String jobTag, Set<String> resources, Set<String> computeSites, FutureTask<?> task) {}
 
     final Scratch scratch;
 
@@ -67,7 +65,11 @@ final class QueryRun implements AutoCloseable {
     private final SparkPlan plan;
     private final boolean endAtHome;
     private final Admission admission;
+
+    /** Sites and links that nothing can cross. A site that has only lost its executors can still be read. */
     private final Set<String> lost = new TreeSet<>();
+
+    private final Set<String> withoutExecutors = new TreeSet<>();
     private final Set<String> relaysUsed = ConcurrentHashMap.newKeySet();
     private List<Fragment> fragments = List.of();
     private @Nullable Demand demand;
@@ -174,47 +176,51 @@ final class QueryRun implements AutoCloseable {
 
     private void place() {
         Set<String> able = new TreeSet<>(application.hostsBySite().keySet());
-        // A finished output can be fetched from a site that has no executors left.
-        works().filter(work -> !work.fetched).flatMap(Work::outputs).forEach(output -> able.add(output.site()));
+        able.removeAll(withoutExecutors);
         able.removeAll(lost);
         demand = new Demand(application, fragments, lost);
         admission.obtain(demand, able);
     }
 
-    /** A fault that no lost site explains is the query's own. Each site is lost once, so this ends. */
+    /** A fault that no new loss explains is the query's own, so this cannot go on for ever. */
     private void recover(Throwable fault) {
-        Set<String> down = down();
-        sitesOf(placement()).stream()
-                .filter(site -> settings.sites().containsKey(site)
-                        && !down.contains(site)
-                        && !relay(site).isAlive())
-                .forEach(down::add);
-        down.removeAll(lost);
-        if (down.contains(settings.home())) {
-            throw new PlacementException(
-                    "The query stopped, since the executors or the relay at " + settings.home()
-                            + ", the driver's site, are down.",
-                    fault);
+        boolean explained = lost.addAll(admission.reservation().down());
+        for (String site : resourcesOf(placement().parts().stream())) {
+            if (settings.sites().containsKey(site)
+                    && !lost.contains(site)
+                    && !relay(site).isAlive()) {
+                explained |= lost.add(site);
+            }
         }
-        if (down.isEmpty()) {
+        explained |= withoutExecutors.addAll(
+                emptyOf(placement().reserved().millicores().keySet()));
+        if (!explained) {
             throw QueryRun.<RuntimeException>asItIs(fault);
         }
+        if (lost.contains(settings.home()) || withoutExecutors.contains(settings.home())) {
+            throw new PlacementException(
+                    "The query stopped, since " + settings.home() + ", the driver's site, is down.", fault);
+        }
         LOG.warn(
-                "Placing the rest of {} again, without {}",
+                "Placing the rest of {} again. Down: {}. Without executors: {}",
                 admission.reservation().id(),
-                down);
-        lost.addAll(down);
+                lost,
+                withoutExecutors);
         works().filter(work -> !work.fetched && work.outputs().anyMatch(output -> lost.contains(output.site())))
                 .forEach(work -> work.made = null);
         place();
     }
 
-    /** The placement's sites that Tollgate cannot reach, or whose executors are gone. */
-    private Set<String> down() {
-        Set<String> down = new TreeSet<>(placement().reserved().millicores().keySet());
-        down.removeAll(application.hostsBySite().keySet());
-        down.addAll(admission.reservation().down());
-        return down;
+    /** Those of the sites that have no executors. */
+    private Set<String> emptyOf(Set<String> sites) {
+        Set<String> empty = new TreeSet<>(sites);
+        empty.removeAll(application.hostsBySite().keySet());
+        return empty;
+    }
+
+    private boolean isHeldUp(Step step) {
+        return !Collections.disjoint(admission.reservation().down(), step.resources())
+                || !emptyOf(step.computeSites()).isEmpty();
     }
 
     private Step start(Work work) {
@@ -228,7 +234,7 @@ final class QueryRun implements AutoCloseable {
             work.shards.get(0).deal(shares).forEach((site, shard) -> shardsBySite.put(site, List.of(shard)));
         }
         String id = admission.reservation().id();
-        return step(sitesOf(work), () -> {
+        return step(resourcesOf(work), shardsBySite.keySet(), () -> {
             long startNanos = System.nanoTime();
             List<SiteJob> jobs = new ArrayList<>();
             List<FutureTask<List<Work.Output>>> running = new ArrayList<>();
@@ -281,12 +287,15 @@ final class QueryRun implements AutoCloseable {
                 .filter(output -> !output.site().equals(settings.home()))
                 .toList();
         Semaphore slots = new Semaphore(FETCHES_AT_ONCE);
-        return step(abroad.isEmpty() ? Set.of() : sitesOf(work), () -> {
+        return step(abroad.isEmpty() ? Set.of() : resourcesOf(work), Set.of(), () -> {
             List<FutureTask<Boolean>> copies = new ArrayList<>();
             for (Work.Output output : abroad) {
-                int input = inputs.outputs().getOrDefault(output.site(), inputs.first());
-                Relay file =
-                        used(settings.home()).output(id, input, output.site()).at(output.file());
+                Integer input = inputs.outputs().get(output.site());
+                Relay relay = used(settings.home());
+                Relay file = (input == null
+                                ? relay.output(id, inputs.first(), output.site())
+                                : relay.input(id, input, Settings.SCRATCH))
+                        .at(output.file());
                 slots.acquire();
                 copies.add(fork(() -> {
                     try {
@@ -304,9 +313,9 @@ final class QueryRun implements AutoCloseable {
         });
     }
 
-    private Step step(Set<String> sites, Callable<?> body) {
+    private Step step(Set<String> resources, Set<String> computeSites, Callable<?> body) {
         String tag = "tollgate-" + UUID.randomUUID();
-        return new Step(tag, sites, fork(() -> {
+        return new Step(tag, resources, computeSites, fork(() -> {
             application.context.addJobTag(tag);
             return body.call();
         }));
@@ -319,7 +328,7 @@ final class QueryRun implements AutoCloseable {
             for (Step step : steps) {
                 Throwable fault = await(step);
                 first = first == null ? fault : first;
-                if (fault != null && down().isEmpty() && !(fault instanceof IOException)) {
+                if (fault != null && !isHeldUp(step)) {
                     return fault;
                 }
             }
@@ -349,8 +358,9 @@ final class QueryRun implements AutoCloseable {
                 }
                 return cause;
             } catch (TimeoutException stillRunning) {
-                if (!Collections.disjoint(down(), step.sites())) {
-                    return new PlacementException("A site of the placement is down: " + down());
+                if (isHeldUp(step)) {
+                    stop(step);
+                    return new PlacementException("A site or link of the placement is down.");
                 }
             }
         }
@@ -410,24 +420,24 @@ final class QueryRun implements AutoCloseable {
         return pin;
     }
 
-    /** Those on the routes of its inputs and outputs. */
-    private Set<String> sitesOf(Work work) {
+    /** The sites and links on the routes of its inputs and outputs. */
+    private Set<String> resourcesOf(Work work) {
         Demand.Inputs inputs = demand().of(work);
         Set<Integer> own = new HashSet<>(inputs.broadcasts().values());
         own.addAll(inputs.outputs().values());
         if (inputs.first() >= 0) {
             IntStream.range(0, Math.max(1, work.shards.size())).forEach(shard -> own.add(inputs.first() + shard));
         }
-        return sitesOf(placement().parts().stream().filter(part -> own.contains(part.input())));
+        return resourcesOf(placement().parts().stream().filter(part -> own.contains(part.input())));
     }
 
-    private static Set<String> sitesOf(Placement placement) {
-        return sitesOf(placement.parts().stream());
-    }
-
-    private static Set<String> sitesOf(Stream<Placement.Part> parts) {
-        return parts.flatMap(part -> Stream.concat(part.route().stream(), part.resultRoute().stream()))
-                .collect(Collectors.toSet());
+    private static Set<String> resourcesOf(Stream<Placement.Part> parts) {
+        Set<String> resources = new TreeSet<>();
+        parts.flatMap(part -> Stream.of(part.route(), part.resultRoute())).forEach(route -> {
+            resources.addAll(route);
+            IntStream.range(1, route.size()).forEach(hop -> resources.add(route.get(hop - 1) + ">" + route.get(hop)));
+        });
+        return resources;
     }
 
     private Relay used(String site) {

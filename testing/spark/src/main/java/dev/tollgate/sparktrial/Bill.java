@@ -86,13 +86,7 @@ final class Bill {
                 lines.add(String.format(
                         "%-16s %6.2f MB at %s%s%s",
                         input.get("name").asText().replaceFirst("#.*", ""),
-                        Math.max(
-                                        input.get("gb").asDouble(),
-                                        input.get("name").asText().startsWith("output")
-                                                ? input.get("output_gb").asDouble()
-                                                : 0)
-                                * part.get("share").asDouble()
-                                * 1000,
+                        input.get("gb").asDouble() * part.get("share").asDouble() * 1000,
                         part.get("site").asText(),
                         route(", read along ", part.get("route")),
                         route(", output along ", part.get("result_route"))));

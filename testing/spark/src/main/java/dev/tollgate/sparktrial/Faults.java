@@ -48,7 +48,7 @@ final class Faults {
         recover("iad");
         expect("iad's relay, which the route crosses", MOVING, "", () -> estate.kill("relay", "iad"));
         estate.tollgate("up");
-        expect("the driver's own relay", MOVING, "the driver's site", () -> estate.kill("relay", "fra"));
+        expect("fra's relay, beside the driver", MOVING, "the driver's site", () -> estate.kill("relay", "fra"));
         estate.tollgate("up");
         expect("the driver", MOVING, "The driver has ended", analyst::close);
         analyst = trial.placed(SETTINGS);
