@@ -51,7 +51,7 @@ class ProblemsIT {
                 .toList();
         cluster = LocalCluster.up(
                 folder.resolve("cluster"),
-                Options.of(new Topology(sites, links)).withWorkers(0));
+                Options.of(new Topology(sites, links)).withReplicas(3).withWorkers(0));
         url = cluster.nodes().node("a-agent-1").url();
     }
 
