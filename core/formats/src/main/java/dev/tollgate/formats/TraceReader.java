@@ -5,16 +5,26 @@ import dev.tollgate.model.TraceLine;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a trace one line at a time, so that its size does not matter. */
 public final class TraceReader implements Closeable {
+    private static final int BATCH_LINES = 1000;
+
+    private record Numbered(TraceLine line, long number) {}
+
+    /** The fault, if any, comes after the lines. */
+    private record Batch(List<Numbered> lines, @Nullable RuntimeException fault) {}
+
     private final Path file;
     private final BufferedReader lines;
     private long lineNumber;
@@ -27,12 +37,34 @@ public final class TraceReader implements Closeable {
 
     public static List<TraceLine> readAll(Path file) throws IOException {
         List<TraceLine> trace = new ArrayList<>();
+        forEach(file, trace::add);
+        return trace;
+    }
+
+    /**
+     * Parses ahead on another thread. An {@link InvalidInputException}, from the file or from {@code each}, names the
+     * first bad line.
+     */
+    public static void forEach(Path file, Consumer<TraceLine> each) throws IOException {
         try (TraceReader reader = new TraceReader(file)) {
-            for (TraceLine line = reader.next(); line != null; line = reader.next()) {
-                trace.add(line);
+            for (Batch batch = reader.nextBatch(); ; ) {
+                CompletableFuture<Batch> ahead = CompletableFuture.supplyAsync(reader::nextBatch);
+                for (Numbered one : batch.lines()) {
+                    try {
+                        each.accept(one.line());
+                    } catch (InvalidInputException fault) {
+                        throw reader.locate(fault, one.number());
+                    }
+                }
+                if (batch.fault() != null) {
+                    throw batch.fault();
+                }
+                if (batch.lines().size() < BATCH_LINES) {
+                    return;
+                }
+                batch = ahead.join();
             }
         }
-        return trace;
     }
 
     /** Null at the end. A bad line throws an {@link InvalidInputException} that names it. */
@@ -46,9 +78,22 @@ public final class TraceReader implements Closeable {
         return null;
     }
 
-    /** The same fault, with the place of the line that was read last. */
-    public InvalidInputException locate(InvalidInputException fault) {
-        return new InvalidInputException(fault.field(), fault.problem() + " (line " + lineNumber + " of " + file + ")");
+    private Batch nextBatch() {
+        List<Numbered> batch = new ArrayList<>(BATCH_LINES);
+        try {
+            for (TraceLine line = next(); line != null; line = batch.size() < BATCH_LINES ? next() : null) {
+                batch.add(new Numbered(line, lineNumber));
+            }
+            return new Batch(batch, null);
+        } catch (IOException fault) {
+            return new Batch(batch, new UncheckedIOException(fault));
+        } catch (InvalidInputException fault) {
+            return new Batch(batch, fault);
+        }
+    }
+
+    private InvalidInputException locate(InvalidInputException fault, long line) {
+        return new InvalidInputException(fault.field(), fault.problem() + " (line " + line + " of " + file + ")");
     }
 
     private @Nullable String readLine() throws IOException {
@@ -68,7 +113,7 @@ public final class TraceReader implements Closeable {
             lastAtS = line.atS();
             return line;
         } catch (InvalidInputException fault) {
-            throw locate(fault);
+            throw locate(fault, lineNumber);
         }
     }
 

@@ -67,4 +67,12 @@ public record TenantLimit(
             Require.between(field, value, least, most);
         }
     }
+
+    public TenantLimit withMaxCores(double other) {
+        return new TenantLimit(name, other, maxGbps, maxValue);
+    }
+
+    public TenantLimit withMaxGbps(double other) {
+        return new TenantLimit(name, maxCores, other, maxValue);
+    }
 }

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "import", description = "Turns a query log into a trace for replay. See docs/import.md.")
 final class ImportCommand implements Callable<Integer> {
     private static final int FAULTS_SHOWN = 20;
-    private static final long MOST_MEMORY_BYTES = 256 << 20;
 
     @Parameters(arity = "1..*", paramLabel = "LOG", description = "Trino's events, or CSV (.csv, .tsv or .txt).")
     List<Path> logs = new ArrayList<>();
@@ -97,8 +95,8 @@ final class ImportCommand implements Callable<Integer> {
                 maxWaitS);
         Estate estate = topology == null ? null : Estate.of(Documents.read(topology, Topology.class));
         Messages messages = new Messages();
-        long memoryBytes = Math.min(MOST_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 4);
-        try (TraceImport all = new TraceImport(maker, estate, messages, scratch(), memoryBytes)) {
+        try (TraceImport all =
+                new TraceImport(maker, estate, messages, OutputFiles.scratchFor(out), OutputFiles.sortBytes())) {
             for (Path log : logs) {
                 all.read(log, spelling);
             }
@@ -114,14 +112,6 @@ final class ImportCommand implements Callable<Integer> {
             System.err.printf("Wrote %,d queries over %,.0f s to %s%n", size.queries(), size.spanS(), out);
         }
         return 0;
-    }
-
-    /** Beside the trace, where there is room for it. The temporary folder is often in memory. */
-    private Path scratch() {
-        Path folder = out.toAbsolutePath().getParent();
-        return folder != null && (Files.notExists(out) || Files.isRegularFile(out, LinkOption.NOFOLLOW_LINKS))
-                ? folder
-                : Path.of(System.getProperty("java.io.tmpdir"));
     }
 
     private final class Messages implements TraceImport.Listener {

@@ -1,7 +1,11 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.analysis.advice.Copying;
+import dev.tollgate.analysis.querylog.CatalogFile;
+import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
+import dev.tollgate.model.Catalog;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.execution.Driver;
 import dev.tollgate.testbed.execution.FreeForAll;
@@ -26,6 +30,13 @@ import picocli.CommandLine.Option;
 final class LoadCommand extends ClientCommand {
     @Option(names = "--trace", required = true, paramLabel = "FILE", description = "Queries as JSON Lines.")
     Path trace = Path.of("");
+
+    @Option(
+            names = "--catalog",
+            paramLabel = "FILE",
+            description = "Takes the inputs' sites from it, as a router would.")
+    @Nullable
+    Path catalog;
 
     @Option(names = "--seconds", paramLabel = "S", description = "Sends only the first S seconds of the trace.")
     @Nullable
@@ -68,9 +79,12 @@ final class LoadCommand extends ClientCommand {
             throw new NoSuchFileException(String.valueOf(report.getParent()));
         }
         LoadOptions options = options();
+        Catalog tables = catalog == null ? null : CatalogFile.read(catalog, Spelling.LEARNED);
         try (TraceReader reader = new TraceReader(trace);
                 Driver driver = execution.driver(cluster.dir)) {
-            Stream<TraceLine> lines = Stream.generate(() -> next(reader)).takeWhile(Objects::nonNull);
+            Stream<TraceLine> lines = Stream.generate(() -> next(reader))
+                    .takeWhile(Objects::nonNull)
+                    .map(line -> tables == null ? line : Copying.applyTo(line, tables));
             if (driver != null && execution.letAllIn) {
                 ExecutionReport result = new FreeForAll(driver, cluster.options(), err()::line)
                         .run(lines.takeWhile(line -> seconds == null || line.atS() < seconds)

@@ -8,6 +8,10 @@ final class Progress {
 
     private long lastNanos = System.nanoTime();
 
+    static void say(String line) {
+        System.err.println(Terminal.safe(line));
+    }
+
     /** True once in each period. */
     boolean isDue() {
         long now = System.nanoTime();

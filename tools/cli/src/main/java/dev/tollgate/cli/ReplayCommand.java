@@ -1,10 +1,13 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.analysis.bound.Bound;
+import dev.tollgate.analysis.bound.Hindsight;
+import dev.tollgate.analysis.report.Comparison;
 import dev.tollgate.analysis.report.Recording;
-import dev.tollgate.analysis.report.Report;
+import dev.tollgate.analysis.report.Scenario;
 import dev.tollgate.formats.Documents;
-import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
@@ -21,7 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,6 +58,12 @@ final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--compare", split = ",", paramLabel = "NAME", description = "The report's other policies.")
     List<String> compared = List.of(Policies.DEFAULT, "cheapest", "balance", "local");
 
+    @Option(
+            names = "--today",
+            paramLabel = "NAME",
+            description = "The policy that is most like today's way of running.")
+    String today = "local";
+
     @Override
     public Integer call() throws IOException {
         Topology estate = Documents.read(topology, Topology.class);
@@ -63,37 +72,42 @@ final class ReplayCommand implements Callable<Integer> {
             OutputFiles.checkApart("--out", out, taken);
             taken.add(out);
         }
-        if (report == null) {
-            replay(estate, UnaryOperator.identity());
-        } else {
+        if (report != null) {
             OutputFiles.checkApart("--report", report, taken);
-            Files.writeString(report, compare(estate).html());
+        }
+        ReplayOptions options = options(policy);
+        try (DecisionFile file = out == null ? null : new DecisionFile(out)) {
+            ReplayObserver observer = withProgress(file == null ? ReplayObserver.NONE : file);
+            ReplaySummary summary = report == null
+                    ? Replay.run(estate, trace, options, observer)
+                    : compare(Scenario.of(estate, options), observer, report);
+            if (file != null) {
+                file.finish();
+            }
+            System.out.print(summary.describe());
+        }
+        if (report != null) {
             System.out.println("report    " + report);
         }
         return 0;
     }
 
-    private Report compare(Topology estate) throws IOException {
-        Map<String, ReplayOptions> rivals = new LinkedHashMap<>();
-        compared.forEach(name -> rivals.put(name, options(name)));
-        rivals.remove(policy);
-        Comparison comparison = new Comparison(estate, TraceReader.readAll(trace));
-        Recording recording = comparison.newRecording();
-        ReplaySummary summary = replay(estate, file -> Comparison.into(recording, file));
-        return comparison.report(String.valueOf(trace.getFileName()), recording.finish(policy, summary), rivals);
-    }
-
-    private ReplaySummary replay(Topology estate, UnaryOperator<ReplayObserver> around) throws IOException {
-        ReplayOptions options = options(policy);
-        try (DecisionFile file = out == null ? null : new DecisionFile(out)) {
-            ReplayObserver observer = withProgress(file == null ? ReplayObserver.NONE : file);
-            ReplaySummary summary = Replay.run(estate, trace, options, around.apply(observer));
-            if (file != null) {
-                file.finish();
-            }
-            System.out.print(summary.describe());
-            return summary;
-        }
+    private ReplaySummary compare(Scenario subject, ReplayObserver observer, Path page) throws IOException {
+        Map<String, Scenario> scenarios = new LinkedHashMap<>(Map.of(policy, subject));
+        Stream.concat(Stream.of(today), compared.stream())
+                .forEach(name -> scenarios.putIfAbsent(name, subject.withOptions(options(name))));
+        Estate estate = Estate.of(subject.topology());
+        List<TraceLine> lines = Replay.read(trace, estate);
+        Comparison comparison = new Comparison(lines, Progress::say);
+        List<Recording.Run> runs = comparison.record(scenarios, observer);
+        Bound bound = new Hindsight().bound(estate, lines, BoundCommand::showProgress);
+        String title = String.valueOf(trace.getFileName());
+        Files.writeString(
+                page,
+                comparison
+                        .report(title, subject, policy.equals(Policies.DEFAULT), runs, today, bound)
+                        .html());
+        return runs.get(0).summary();
     }
 
     private ReplayOptions options(String name) {

@@ -1,8 +1,11 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.analysis.querylog.CatalogFile;
+import dev.tollgate.analysis.workload.Partitions;
 import dev.tollgate.analysis.workload.Shapes;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Catalog;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import java.io.IOException;
@@ -55,6 +58,13 @@ final class WorkloadCommand implements Callable<Integer> {
     @Nullable
     Path topology;
 
+    @Option(
+            names = "--recent-percent",
+            paramLabel = "P",
+            description = "Gives each read its days, this share of them a week at most, and writes catalog.json.")
+    @Nullable
+    Double recentPercent;
+
     @Override
     public Integer call() throws IOException {
         Workload workload = onEstate(Workload.of(shape, seed)).withMaxWaitS(maxWaitS);
@@ -62,7 +72,11 @@ final class WorkloadCommand implements Callable<Integer> {
         workload = perMinute == null ? workload : workload.withPerMinute(perMinute);
         workload = load == null ? workload : workload.withLoad(load);
         System.out.printf("Writing %s (%s)...%n", shape, workload.shape().about());
-        long queries = workload.write(folder);
+        Partitions partitions = recentPercent == null ? null : new Partitions(recentPercent, seed);
+        long queries = partitions == null ? workload.write(folder) : workload.write(folder, partitions::withDays);
+        if (partitions != null && queries > 0) {
+            CatalogFile.write(folder.resolve("catalog.json"), new Catalog(partitions.tables()));
+        }
         System.out.printf(
                 "Wrote %,d queries for %d sites to %s%n",
                 queries, workload.topology().sites().size(), folder);

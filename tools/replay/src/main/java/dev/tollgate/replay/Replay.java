@@ -18,11 +18,13 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Feeds a trace to a cluster in virtual time. The same input always gives the same decisions. */
 public final class Replay {
@@ -75,20 +77,32 @@ public final class Replay {
     public static ReplaySummary run(Topology topology, Path trace, ReplayOptions options, ReplayObserver observer)
             throws IOException {
         Replay replay = new Replay(topology, options, observer);
-        try (TraceReader reader = new TraceReader(trace)) {
-            for (TraceLine line = reader.next(); line != null; line = reader.next()) {
-                try {
-                    replay.offer(line);
-                } catch (InvalidInputException fault) {
-                    throw reader.locate(fault);
-                }
-            }
-        }
+        TraceReader.forEach(trace, replay::offer);
         return replay.finish();
     }
 
+    /** A whole trace, for several replays. Throws as {@link #run} would. */
+    public static List<TraceLine> read(Path trace, Estate estate) throws IOException {
+        List<TraceLine> lines = new ArrayList<>();
+        Set<String> ids = new HashSet<>();
+        forEach(trace, estate, line -> {
+            checkNew(line.query(), ids);
+            lines.add(line);
+        });
+        return lines;
+    }
+
+    /** Throws at a line that names a site which the estate lacks. */
+    public static void forEach(Path trace, Estate estate, Consumer<TraceLine> each) throws IOException {
+        TraceReader.forEach(trace, line -> {
+            checkSites(line.query(), estate);
+            each.accept(line);
+        });
+    }
+
     private void offer(TraceLine line) {
-        check(line.query());
+        checkSites(line.query(), estate);
+        checkNew(line.query(), ids);
         long arrival = Scheduler.micros(line.atS());
         if (ids.size() == 1) {
             skipped = arrival - scheduler.now();
@@ -104,13 +118,16 @@ public final class Replay {
         submitter.submit();
     }
 
-    private void check(Query query) {
+    private static void checkSites(Query query, Estate estate) {
         try {
             estate.homeOf(query.id());
             estate.checkSites(query);
         } catch (InvalidInputException fault) {
             throw fault.within("query");
         }
+    }
+
+    private static void checkNew(Query query, Set<String> ids) {
         if (!ids.add(query.id())) {
             throw new InvalidInputException(
                     "query.id", "'" + query.id() + "' is on an earlier line too. Give each query its own ID.");

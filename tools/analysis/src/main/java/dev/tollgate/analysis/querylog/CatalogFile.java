@@ -3,14 +3,19 @@ package dev.tollgate.analysis.querylog;
 import dev.tollgate.analysis.querylog.Sheet.Column;
 import dev.tollgate.analysis.querylog.Sheet.Row;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog as YAML or JSON, or as a spreadsheet's CSV. */
@@ -58,6 +63,29 @@ public final class CatalogFile {
             }
         });
         return new Catalog(all.tables, all.copies);
+    }
+
+    /** Throws an {@link InvalidInputException} unless {@link #write} can take that name. */
+    public static void checkWritable(Path file) {
+        if (TextFiles.isSheet(file)) {
+            throw new InvalidInputException(
+                    "", file + " would be CSV, which cannot hold routes. Name a .yaml or .json file.");
+        }
+    }
+
+    /** As JSON, which is YAML too, with an entry on each line. It appears whole, since a router may be watching. */
+    public static void write(Path file, Catalog catalog) throws IOException {
+        String text = "{\"tables\": " + list(catalog.tables()) + ",\n \"copies\": " + list(catalog.copies()) + "}\n";
+        if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            Files.writeString(file, text);
+        } else {
+            Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".partial"), text);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    private static String list(List<?> entries) {
+        return entries.stream().map(entry -> "\n  " + Json.text(entry)).collect(Collectors.joining(",", "[", "]"));
     }
 
     /** A sheet may have columns for people, but a misspelt one must not lift a restriction. */

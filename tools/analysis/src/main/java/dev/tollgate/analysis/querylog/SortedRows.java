@@ -1,16 +1,20 @@
 package dev.tollgate.analysis.querylog;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -99,6 +103,23 @@ final class SortedRows implements Closeable {
             advance(heads, first.run(), first.rest());
             return first.row();
         };
+    }
+
+    /** Of rows that are sorted by time. The first arrives at 0. */
+    void writeTrace(OutputStream out) throws IOException {
+        Source sorted = sorted();
+        Row first = sorted.next();
+        for (Row row = first; first != null && row != null; row = sorted.next()) {
+            String times = "{\"at_s\":" + seconds(row.atNanos() - first.atNanos()) + ",\"runs_s\":" + row.runsS();
+            out.write((times + ",\"query\":").getBytes(US_ASCII));
+            out.write(row.query());
+            out.write('}');
+            out.write('\n');
+        }
+    }
+
+    static double seconds(long nanos) {
+        return Duration.ofNanos(nanos).toMillis() / 1e3;
     }
 
     @Override

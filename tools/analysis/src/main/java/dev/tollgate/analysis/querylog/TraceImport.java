@@ -1,7 +1,5 @@
 package dev.tollgate.analysis.querylog;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
@@ -59,6 +57,8 @@ public final class TraceImport implements Closeable {
     private long rows;
 
     /**
+     * Starts an import.
+     *
      * @param estate if given, a row that names an unknown site is a fault
      * @param scratch a folder for the rows past {@code memoryBytes}
      */
@@ -106,20 +106,11 @@ public final class TraceImport implements Closeable {
         byId.close();
         noteNames("Tables that only the entry * covers, and that get its sites and residency", defaultedTables);
         noteNames("Users who are in no team", teamlessUsers);
-        return new Size(queries, queries == 0 ? 0 : seconds(latest - earliest));
+        return new Size(queries, queries == 0 ? 0 : SortedRows.seconds(latest - earliest));
     }
 
-    /** In order of arrival, with the first at 0. */
     public void writeTo(OutputStream out) throws IOException {
-        SortedRows.Source sorted = byTime.sorted();
-        Row first = sorted.next();
-        for (Row row = first; first != null && row != null; row = sorted.next()) {
-            String times = "{\"at_s\":" + seconds(row.atNanos() - first.atNanos()) + ",\"runs_s\":" + row.runsS();
-            out.write((times + ",\"query\":").getBytes(US_ASCII));
-            out.write(row.query());
-            out.write('}');
-            out.write('\n');
-        }
+        byTime.writeTrace(out);
     }
 
     /** How many sound rows have no place in a trace, by the reason. */
@@ -199,9 +190,5 @@ public final class TraceImport implements Closeable {
             List<String> shown = names.stream().limit(NAMES_SHOWN).toList();
             note(what + ": " + String.join(", ", shown) + (names.size() > NAMES_SHOWN ? " and more" : ""));
         }
-    }
-
-    private static double seconds(long nanos) {
-        return Duration.ofNanos(nanos).toMillis() / 1e3;
     }
 }

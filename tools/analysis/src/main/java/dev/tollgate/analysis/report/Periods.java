@@ -4,7 +4,7 @@ import dev.tollgate.model.TraceLine;
 import java.util.List;
 
 /** The stretches of a trace's time that each become one point of a plot. */
-public record Periods(double startS, double lengthS, int count) {
+public record Periods(double startS, double lengthS, int count, double spanS) {
     private static final int MOST = 120;
 
     /** The trace is in order of time. */
@@ -12,7 +12,7 @@ public record Periods(double startS, double lengthS, int count) {
         double startS = trace.isEmpty() ? 0 : trace.get(0).atS();
         double spanS = trace.isEmpty() ? 0 : trace.get(trace.size() - 1).atS() - startS;
         double lengthS = Math.max(1, Math.ceil(spanS / MOST));
-        return new Periods(startS, lengthS, Math.max(1, (int) Math.ceil(spanS / lengthS)));
+        return new Periods(startS, lengthS, Math.max(1, (int) Math.ceil(spanS / lengthS)), spanS);
     }
 
     int indexOf(double atS) {

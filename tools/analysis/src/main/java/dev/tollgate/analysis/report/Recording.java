@@ -5,6 +5,8 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.ReplayObserver;
+import dev.tollgate.replay.ReplaySummary;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -15,8 +17,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What one policy did with a trace, summed up as it happens. A query counts in the period of its arrival. */
-public final class Recording {
+/** What one replay did with a trace, summed up as it happens. A query counts in the period of its arrival. */
+public final class Recording implements ReplayObserver {
     private static final int SAMPLES_PER_PERIOD = 6;
     private static final MathContext PLOTTED_DIGITS = new MathContext(3);
 
@@ -34,23 +36,21 @@ public final class Recording {
         }
     }
 
-    /**
-     * A site's cores or one direction of a link, with its means by period: null where there was no sample.
-     *
-     * @param blocked how many refusals name it
-     */
+    /** A site's cores or one direction of a link, with its means by period: null where there was no sample. */
     record Track(
             String name,
             boolean link,
             long capacity,
-            long blocked,
             List<@Nullable BigDecimal> fills,
             List<@Nullable BigDecimal> prices) {}
 
     /** A size is the power of ten just below a query's core-seconds. */
     public record Run(
-            String policy,
-            Record summary,
+            String name,
+            ReplaySummary summary,
+            double upkeepUsdPerDay,
+            List<Obstacles.Reason> reasons,
+            List<Obstacles.Obstacle> obstacles,
             List<Count> periods,
             Map<Integer, Count> sizes,
             List<Map.Entry<String, Count>> tenants,
@@ -61,27 +61,33 @@ public final class Recording {
     private final Count[] byPeriod;
     private final Map<Integer, Count> bySize = new TreeMap<>();
     private final Map<String, Count> byTenant = new TreeMap<>();
-    private final long[] blocked;
+    private final Obstacles obstacles;
+    private final ReplayObserver also;
     private final double[][] fillSums;
     private final double[][] priceSums;
     private final int[] samples;
 
-    public Recording(Estate estate, Periods periods) {
+    /** {@code also} hears of each decision. */
+    Recording(Estate estate, Periods periods, ReplayObserver also) {
+        this.also = also;
         this.estate = estate;
         this.periods = periods;
         byPeriod = new Count[periods.count()];
         Arrays.fill(byPeriod, Count.NONE);
-        blocked = new long[estate.resourceCount()];
+        obstacles = new Obstacles(estate);
         fillSums = new double[estate.resourceCount()][periods.count()];
         priceSums = new double[estate.resourceCount()][periods.count()];
         samples = new int[periods.count()];
     }
 
+    @Override
     public double samplePeriodS() {
         return periods.lengthS() / SAMPLES_PER_PERIOD;
     }
 
-    public void decided(TraceLine line, Decision decision) {
+    @Override
+    public void decided(TraceLine line, Decision decision, double atS) {
+        also.decided(line, decision, atS);
         double value = line.query().value();
         Count count = decision instanceof Decision.Admission admission
                 ? new Count(1, 0, value, 0, admission.placement().usd())
@@ -91,13 +97,11 @@ public final class Recording {
         bySize.merge((int) Math.log10(Math.max(1, line.query().cores() * line.runsS())), count, Count::plus);
         byTenant.merge(line.query().tenant(), count, Count::plus);
         if (decision instanceof Decision.Rejection rejection) {
-            rejection.blockedBy().stream()
-                    .mapToInt(blocker -> estate.resourceIndex(blocker.resource()))
-                    .filter(resource -> resource != Estate.NONE)
-                    .forEach(resource -> blocked[resource]++);
+            obstacles.add(rejection, value);
         }
     }
 
+    @Override
     public void sampled(double atS, CapacityView view) {
         if (!periods.covers(atS)) {
             return;
@@ -114,12 +118,21 @@ public final class Recording {
     }
 
     /** The summary is the replay's own, so that the page and the command print the same figures. */
-    public Run finish(String policy, Record summary) {
+    Run finish(String name, ReplaySummary summary, double upkeepUsdPerDay) {
         List<Track> tracks = IntStream.range(0, estate.resourceCount())
                 .filter(resource -> estate.resource(resource).kind() != Resource.Kind.QUOTA)
                 .mapToObj(this::track)
                 .toList();
-        return new Run(policy, summary, List.of(byPeriod), bySize, List.copyOf(byTenant.entrySet()), tracks);
+        return new Run(
+                name,
+                summary,
+                upkeepUsdPerDay,
+                obstacles.reasons(),
+                obstacles.obstacles(),
+                List.of(byPeriod),
+                bySize,
+                List.copyOf(byTenant.entrySet()),
+                tracks);
     }
 
     private Track track(int index) {
@@ -128,7 +141,6 @@ public final class Recording {
                 resource.name(),
                 resource.kind() == Resource.Kind.LINK,
                 resource.capacity(),
-                blocked[index],
                 means(fillSums[index]),
                 means(priceSums[index]));
     }

@@ -4,22 +4,40 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.formats.Json;
+import dev.tollgate.replay.ReplaySummary;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The page's data. The first run is the one under study.
  *
  * @param title such as the trace's name
+ * @param baseline the name of the run that stands for today
+ * @param changes those that help the first run most, the best first
+ * @param bound null if the runs differ in their estates
  */
-public record Report(String title, Periods periods, List<Recording.Run> runs, Bound bound) {
+public record Report(
+        String title,
+        Periods periods,
+        List<Recording.Run> runs,
+        String baseline,
+        List<Change> changes,
+        List<Setting> tradeOff,
+        @Nullable Bound bound) {
+    /** The first run again, with one change. */
+    public record Change(String description, ReplaySummary summary) {}
+
+    /** The first run again, with another worth of an admission. */
+    public record Setting(double admissionUsd, ReplaySummary summary) {}
+
     /** The data goes in last and without any {@code <}, and the scripts make only text of it. */
     public String html() throws IOException {
         return resource("page.html")
                 .replace("/*STYLE*/", resource("page.css"))
-                .replace("/*SCRIPT*/", resource("drawing.js") + resource("page.js"))
+                .replace("/*SCRIPT*/", resource("drawing.js") + resource("answer.js") + resource("page.js"))
                 .replace("/*DATA*/", Json.text(this).replace("<", "\\u003c"));
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Synthetic traffic for an estate. Each iterator makes the same lines, one at a time, so the length does not matter.
@@ -86,12 +87,17 @@ public record Workload(
 
     /** Writes topology.json and trace.jsonl into the folder, and returns the number of queries. */
     public long write(Path folder) throws IOException {
+        return write(folder, UnaryOperator.identity());
+    }
+
+    /** Likewise, with each line edited. */
+    public long write(Path folder, UnaryOperator<TraceLine> edit) throws IOException {
         Files.createDirectories(folder);
         Documents.write(folder.resolve("topology.json"), topology);
         long lines = 0;
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(folder.resolve("trace.jsonl")))) {
             for (TraceLine line : this) {
-                out.write(Json.bytes(line));
+                out.write(Json.bytes(edit.apply(line)));
                 out.write('\n');
                 lines++;
             }

@@ -1,7 +1,7 @@
 // Tables, plots and heat maps. Text only ever becomes text nodes.
-// biome-ignore-all lint/correctness/noUnusedVariables: page.js follows in the same script, and uses these.
+// biome-ignore-all lint/correctness/noUnusedVariables: the other files follow in the same script, and use these.
 
-/** @typedef {{start_s: number, length_s: number, count: number}} Periods */
+/** @typedef {{start_s: number, length_s: number, count: number, span_s: number}} Periods */
 /** @typedef {{name: string, color: string, values: (number | null)[]}} Series */
 /** @typedef {(value: number) => string} Format */
 /** @typedef {string | Node} Content */
@@ -28,13 +28,29 @@ const most = (values) => values.reduce((a, b) => Math.max(a, b ?? 0), 0);
 
 /** @type {Format} */
 const number = (value) =>
-  value.toLocaleString("en-US", value >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 });
+  value > 0 && value < 1e-6
+    ? "<0.000001"
+    : value.toLocaleString("en-US", value >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 });
+
+/** For an axis. @type {Format} */
+const compact = (value) => value.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
+
+const DARK = matchMedia("(prefers-color-scheme: dark)");
+
+/** A color that stands out from the page by that many percent of lightness. @type {(hue: number, saturation: number, depth: number) => string} */
+const shade = (hue, saturation, depth) =>
+  DARK.matches
+    ? `hsl(${hue} ${0.3 * saturation + 0.7 * depth}% ${13 + 0.85 * depth}%)`
+    : `hsl(${hue} ${saturation}% ${96 - depth}%)`;
+
+/** Of one column of the page, in pixels. */
+const columnWidth = () => document.getElementById("sizes").clientWidth;
 
 /** @type {Format} */
 const percent = (value) => `${value > 99.9 && value < 100 ? ">99.9" : number(value)}%`;
 
 /** @type {Format} */
-const dollars = (value) => `$${value > 0 && value < 100 ? value.toFixed(2) : number(value)}`;
+const dollars = (value) => `$${value > 0 && value < 100 ? value.toFixed(2) : number(Number(value.toPrecision(3)))}`;
 
 /** The unit that suits a span of time, with its seconds. @type {(spanS: number) => [string, number]} */
 const timeUnit = (spanS) =>
@@ -62,30 +78,59 @@ function timeTicks(periods) {
     .map((tick) => [clock(periods, tick * length), (tick * length) / spanS]);
 }
 
-/** @type {(node: Element, text: (x: number, y: number) => string) => void} x and y run from 0 to 1. */
-function onPointing(node, text) {
+/** Shows a text for the cell under the pointer, or for the one that the arrow keys have reached.
+ * @type {(node: Element, columns: number, rows: number, text: (column: number, row: number) => string) => void} */
+function onPointing(node, columns, rows, text) {
   const tip = document.getElementById("tip");
-  const inside = (share) => Math.min(0.9999, Math.max(0, share));
-  node.addEventListener("pointermove", (event) => {
+  const cursor = document.getElementById("cursor");
+  let [column, row] = [0, 0];
+  const show = (wantedColumn, wantedRow) => {
+    column = Math.max(0, Math.min(columns - 1, Math.floor(wantedColumn)));
+    row = Math.max(0, Math.min(rows - 1, Math.floor(wantedRow)));
     const box = node.getBoundingClientRect();
-    tip.textContent = text(
-      inside((event.clientX - box.left) / box.width),
-      inside((event.clientY - box.top) / box.height),
-    );
-    tip.hidden = false;
-    tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 20)}px`;
-    tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 4)}px`;
+    const [x, y] = [box.left + (box.width * (column + 0.5)) / columns, box.top + (box.height * row) / rows];
+    tip.hidden = cursor.hidden = false;
+    tip.textContent = text(column, row);
+    cursor.style.cssText = `left:${x + scrollX}px;top:${y + scrollY}px;height:${box.height / rows}px`;
+    const left = x + tip.offsetWidth + 30 < innerWidth ? x + 12 : Math.max(4, x - tip.offsetWidth - 12);
+    tip.style.cssText = `left:${left + scrollX}px;top:${y + scrollY + 16}px`;
+  };
+  const point = (event) => {
+    const box = node.getBoundingClientRect();
+    show((columns * (event.clientX - box.left)) / box.width, (rows * (event.clientY - box.top)) / box.height);
+  };
+  const hide = () => (tip.hidden = cursor.hidden = true);
+  node.setAttribute("tabindex", 0);
+  node.addEventListener("pointermove", point);
+  node.addEventListener("pointerdown", point);
+  node.addEventListener("pointerleave", () => document.activeElement === node || hide());
+  node.addEventListener("focus", () => show(column, row));
+  node.addEventListener("blur", hide);
+  node.addEventListener("keydown", (event) => {
+    const vertical = rows > 1 ? { ArrowUp: [0, -1], ArrowDown: [0, 1] } : {};
+    const step = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], Home: [-columns, 0], End: [columns, 0], ...vertical }[
+      event.key
+    ];
+    if (step) {
+      event.preventDefault();
+      show(column + step[0], row + step[1]);
+    } else if (event.key === "Escape") hide();
   });
-  node.addEventListener("pointerleave", () => (tip.hidden = true));
 }
 
-/** @type {(heads: string[], rows: Content[][]) => Element} */
-const table = (heads, rows) =>
+/** It scrolls by itself where it is too wide, by keyboard too. @type {(label: string, heads: string[], rows: Content[][]) => Element} */
+const table = (label, heads, rows) =>
   html(
-    "table",
-    {},
-    html("tr", {}, ...heads.map((head) => html("th", {}, head))),
-    ...rows.map((cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)))),
+    "div",
+    { class: "scroll", tabindex: 0, role: "region", "aria-label": label },
+    html(
+      "table",
+      {},
+      html("tr", {}, ...heads.map((head) => html("th", { scope: "col" }, head))),
+      ...rows.map(([name, ...cells]) =>
+        html("tr", {}, html("th", { scope: "row" }, name), ...cells.map((cell) => html("td", {}, cell))),
+      ),
+    ),
   );
 
 /** @type {(name: string, color: string) => Element} */
@@ -100,12 +145,75 @@ const bar = (text, share, color) =>
     html("span", {}, html("i", { style: `width:${100 * (share || 0)}%;background:${color}` })),
   );
 
+const [LEFT, TOP, HEIGHT] = [52, 16, 180];
+
+/** The grid and the labels of a chart, and what is drawn on it.
+ * @type {(title: string, levels: number[], format: Format, marks: [string, number][], ...drawn: Element[]) => Element} */
+function chart(title, levels, format, marks, ...drawn) {
+  const label = (level) => (level < 1e4 ? format(level) : format(1).replace(/1(\.00)?/, compact(level)));
+  const y = (level) => TOP + HEIGHT * (1 - level / levels.at(-1));
+  return html(
+    "div",
+    {},
+    html("h3", {}, title),
+    svg(
+      "svg",
+      { height: TOP + HEIGHT + 24, role: "group", "aria-label": title },
+      ...levels.flatMap((level) => [
+        svg("line", { x1: LEFT, x2: LEFT + chartWidth(), y1: y(level), y2: y(level), class: "grid" }),
+        svg("text", { x: LEFT - 6, y: y(level) + 4, "text-anchor": "end" }, label(level)),
+      ]),
+      ...thinned(marks, chartWidth()).map(([text, at]) =>
+        svg("text", { x: LEFT + at * chartWidth(), y: TOP + HEIGHT + 18, "text-anchor": "middle" }, text),
+      ),
+      ...drawn,
+    ),
+  );
+}
+
+const chartWidth = () => columnWidth() - LEFT - 26;
+
+/** Every other label, where all would touch. @type {(marks: [string, number][], width: number) => [string, number][]} */
+const thinned = (marks, width) => marks.filter((_, index) => index % 2 === 0 || width / marks.length > 52);
+
+/** @typedef {{label: string, x: number, y: number, color: string}} Point */
+
+/** Percent against dollars. Labels that would overlap are left to the table. @type {(title: string, curve: Point[], marks: Point[]) => Element} */
+function scatter(title, curve, marks) {
+  const all = [...marks, ...curve];
+  const [across, levels] = ["x", "y"].map((axis) => ticks(most(all.map((point) => point[axis])) || 1));
+  const at = (point) => [LEFT + (chartWidth() * point.x) / across.at(-1), TOP + HEIGHT * (1 - point.y / levels.at(-1))];
+  const labelled = [];
+  for (const point of all) {
+    const near = (other) => Math.abs(at(other)[0] - at(point)[0]) < 42 && Math.abs(at(other)[1] - at(point)[1]) < 14;
+    if (!labelled.some(near)) labelled.push(point);
+  }
+  return chart(
+    title,
+    levels,
+    percent,
+    across.map((usd) => [`$${compact(usd)}`, usd / across.at(-1)]),
+    svg("polyline", { points: curve.map(at).join(" "), style: `fill:none;stroke:${curve[0]?.color}` }),
+    ...all.map((point) =>
+      svg("circle", {
+        cx: at(point)[0],
+        cy: at(point)[1],
+        r: marks.includes(point) ? 5 : 3,
+        style: `fill:${point.color}`,
+      }),
+    ),
+    ...labelled.map((point) =>
+      svg("text", { x: at(point)[0], y: at(point)[1] - 8, "text-anchor": "middle" }, point.label),
+    ),
+  );
+}
+
 /** @type {(title: string, periods: Periods, series: Series[], format: Format) => Element} */
 function plot(title, periods, series, format) {
-  const [left, top, width, height] = [58, 8, 496, 180];
+  const width = chartWidth();
   const levels = ticks(most(series.flatMap((one) => one.values)) || 1);
-  const y = (value) => top + height * (1 - value / levels.at(-1));
-  const place = (value, period) => `${left + (width * (period + 0.5)) / periods.count},${y(value)}`;
+  const y = (value) => TOP + HEIGHT * (1 - value / levels.at(-1));
+  const place = (value, period) => `${LEFT + (width * (period + 0.5)) / periods.count},${y(value)}`;
   // A period with no figure breaks the line, and a figure that stands alone is a dot.
   const path = (values) =>
     values
@@ -113,62 +221,50 @@ function plot(title, periods, series, format) {
         value === null ? "" : `${(values[period - 1] ?? null) === null ? "M" : "L"}${place(value, period)}h0`,
       )
       .join("");
-  const area = svg("rect", { x: left, y: top, width, height, fill: "transparent" });
-  onPointing(area, (x) => {
-    const period = Math.floor(x * periods.count);
-    const lines = series.map((one) => `${one.name}: ${format(one.values[period] ?? 0)}`);
+  const area = svg("rect", {
+    x: LEFT,
+    y: TOP,
+    width,
+    height: HEIGHT,
+    fill: "transparent",
+    role: "img",
+    "aria-label": title,
+  });
+  onPointing(area, periods.count, 1, (period) => {
+    const lines = series.map((one) => `${one.name}: ${figureOrNone(one.values[period], format)}`);
     return [clock(periods, period * periods.length_s), ...lines].join("\n");
   });
-  return html(
-    "div",
-    {},
-    html("h3", {}, title),
-    svg(
-      "svg",
-      { viewBox: "0 0 578 210", role: "img", "aria-label": title },
-      ...levels.flatMap((level) => [
-        svg("line", { x1: left, x2: left + width, y1: y(level), y2: y(level), stroke: "#e6eaee" }),
-        svg("text", { x: left - 6, y: y(level) + 4, "text-anchor": "end" }, format(level)),
-      ]),
-      ...timeTicks(periods).map(([text, at]) =>
-        svg("text", { x: left + at * width, y: 205, "text-anchor": "middle" }, text),
-      ),
-      ...[...series].reverse().map((one) =>
-        svg("path", {
-          d: path(one.values),
-          "stroke-linecap": "round",
-          fill: "none",
-          stroke: one.color,
-          "stroke-width": 1.6,
-          "stroke-linejoin": "round",
-        }),
-      ),
-      area,
-    ),
-  );
+  const lines = [...series].reverse().map((one) => svg("path", { d: path(one.values), style: `stroke:${one.color}` }));
+  return chart(title, levels, format, timeTicks(periods), ...lines, area);
 }
+
+/** @type {(value: number | null, format: Format) => string} */
+const figureOrNone = (value, format) => (value === null ? "no figure" : format(value));
 
 /** @typedef {{color: (share: number) => string, share: (value: number) => number, low: string, high: string, format: Format}} Scale */
 
 /** @type {(title: string, periods: Periods, rows: {name: string, values: (number | null)[]}[], scale: Scale) => Element} */
 function heatMap(title, periods, rows, scale) {
+  // Long names stand above their rows, so that none is cut off.
+  const above = most(rows.map((row) => row.name.length)) > columnWidth() / 24;
+  const step = above ? 30 : 15;
   const canvas = html("canvas", {
     width: periods.count,
-    height: 14 * rows.length,
-    style: `height:${14 * rows.length}px`,
+    height: step * rows.length,
+    style: `height:${step * rows.length}px`,
     role: "img",
     "aria-label": title,
   });
   const pen = canvas.getContext("2d");
   for (const [index, row] of rows.entries()) {
     for (const [period, value] of row.values.entries()) {
-      pen.fillStyle = value === null ? "#fff" : scale.color(Math.min(1, Math.max(0, scale.share(value))));
-      pen.fillRect(period, 14 * index, 1, 13);
+      pen.fillStyle = value === null ? "transparent" : scale.color(Math.min(1, Math.max(0, scale.share(value))));
+      pen.fillRect(period, step * (index + 1) - 14, 1, 13);
     }
   }
-  onPointing(canvas, (x, y) => {
-    const [row, period] = [rows[Math.floor(y * rows.length)], Math.floor(x * periods.count)];
-    return `${row.name} at ${clock(periods, period * periods.length_s)}: ${scale.format(row.values[period] ?? 0)}`;
+  onPointing(canvas, periods.count, rows.length, (period, index) => {
+    const figure = figureOrNone(rows[index].values[period], scale.format);
+    return `${rows[index].name} at ${clock(periods, period * periods.length_s)}: ${figure}`;
   });
   const ramp = html("i", {
     style: `background:linear-gradient(90deg,${[0, 0.25, 0.5, 0.75, 0.9, 1].map((at) => `${scale.color(at)} ${100 * at}%`)})`,
@@ -179,7 +275,7 @@ function heatMap(title, periods, rows, scale) {
     html("h3", {}, title, html("span", { class: "ramp" }, scale.low, ramp, scale.high)),
     html(
       "div",
-      { class: "map" },
+      { class: above ? "map above" : "map" },
       html("div", { class: "names" }, ...rows.map((row) => html("div", { title: row.name }, row.name))),
       html(
         "div",
@@ -188,8 +284,8 @@ function heatMap(title, periods, rows, scale) {
         svg(
           "svg",
           {},
-          ...timeTicks(periods).map(([text, at]) =>
-            svg("text", { x: `${100 * at}%`, y: 14, "text-anchor": at > 0.97 ? "end" : "middle" }, text),
+          ...thinned(timeTicks(periods), 0.7 * columnWidth()).map(([text, at]) =>
+            svg("text", { x: `${100 * at}%`, y: 14, "text-anchor": at > 0.9 ? "end" : at ? "middle" : "start" }, text),
           ),
         ),
       ),

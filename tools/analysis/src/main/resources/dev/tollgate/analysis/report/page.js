@@ -1,61 +1,41 @@
-// The sections of the report.
+// The report's details.
 
-/** @typedef {{queries: number, refused: number, value: number, refused_value: number, usd: number}} Count */
-/** @typedef {{name: string, link: boolean, capacity: number, blocked: number, fills: number[], prices: number[]}} Track */
-/** @typedef {{policy: string, color: string, summary: any, periods: Count[], sizes: Object<string, Count>, tenants: Object<string, Count>[], tracks: Track[]}} Run */
-
-const COLORS = ["#0b62c4", "#d9730d", "#1a9a76", "#b45fa5", "#8a7a1e", "#4aa3df"];
-const GREY = "#a3adb9";
-const INK = "#1c2430";
+const GREY = "var(--faint)";
+const INK = "var(--ink)";
 const MOST_ROWS = 12;
 const MOST_TRACKS = 24;
 
-/** @type {(id: string) => any} */
-const byId = (id) => document.getElementById(id);
-
-/** @type {{title: string, periods: Periods, runs: Run[], bound: any}} */
-const { title, periods, runs, bound } = JSON.parse(byId("data").textContent);
-for (const [index, run] of runs.entries()) run.color = COLORS[index % COLORS.length];
-const [subject] = runs;
-
-function showHeadline() {
-  const sites = subject.tracks.filter((track) => !track.link).length;
-  const span = clock(periods, periods.count * periods.length_s);
-  document.title = `Tollgate replay: ${title}`;
-  byId("about").textContent =
-    `Tollgate replay of ${title}: ${number(bound.queries)} queries over ${span}, on ${sites} sites`;
-  const hindsight = bound.refused_percent > 0 ? ` Hindsight refuses at least ${percent(bound.refused_percent)}.` : "";
-  byId("headline").textContent =
-    `The policy “${subject.policy}” refuses ${percent(subject.summary.refused_percent)} of the value.${hindsight}`;
-}
-
 function showPolicies() {
   const worst = most(runs.map((run) => run.summary.refused_percent));
-  const cheapest = runs.find((run) => run.policy === "cheapest")?.summary.refused_percent;
-  const gap = cheapest - bound.refused_percent;
-  const rows = runs.map(({ policy, color, summary }) => [
-    key(policy, color),
-    bar(percent(summary.refused_percent), summary.refused_percent / worst, color),
-    gap > 1e-6 ? `${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%` : "–",
-    percent(summary.work_percent),
-    percent(summary.largest_admitted_percent),
-    dollars(summary.usd),
-    `${summary.median_wait_s.toFixed(2)} s`,
-    `${summary.p99_wait_s.toFixed(2)} s`,
-  ]);
-  const least = bar(`≥ ${percent(bound.refused_percent)}`, bound.refused_percent / worst, INK);
-  rows.push([key("hindsight", INK), least, ...Array(6).fill("")]);
+  const cheapest = runs.find((run) => run.name === "cheapest")?.summary.refused_percent;
+  const gap = cheapest - bound?.refused_percent;
   const heads = [
-    "Policy",
+    "Run",
     "Value refused",
-    "Gap closed",
     "Work admitted",
     "Largest 1% admitted",
-    "Transfer bill",
+    `Bill ${BILL_TERM}`,
     "Median wait",
     "p99 wait",
   ];
-  byId("policies").append(table(heads, rows));
+  const rows = runs.map(({ name, color, summary }, index) => [
+    key(name, color),
+    bar(percent(summary.refused_percent), summary.refused_percent / worst, color),
+    percent(summary.work_percent),
+    percent(summary.largest_admitted_percent),
+    dollars(bill(summary, runs[index])),
+    `${summary.median_wait_s.toFixed(2)} s`,
+    `${summary.p99_wait_s.toFixed(2)} s`,
+    ...(gap > 1e-6 ? [`${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%`] : []),
+  ]);
+  if (gap > 1e-6) heads.push("Gap closed");
+  if (bound) {
+    const least = bar(`≥ ${percent(bound.refused_percent)}`, bound.refused_percent / worst, INK);
+    rows.push([key("hindsight", INK), least, ...Array(heads.length - 2).fill("")]);
+  }
+  byId("policies").append(table("The runs side by side", heads, rows));
+  const names = [...runs.map((run) => run.name), ...(bound ? ["hindsight"] : [])];
+  byId("terms").append(...names.flatMap((name) => [html("dt", {}, name), html("dd", {}, explain(name))]));
 }
 
 /** @type {(values: number[]) => number[]} */
@@ -76,15 +56,15 @@ function overallFills(run, link) {
 }
 
 function showPlots() {
-  const each = (values) => runs.map((run) => ({ name: run.policy, color: run.color, values: values(run) }));
+  const each = (values) => runs.map((run) => ({ name: run.name, color: run.color, values: values(run) }));
   const perMinute = (count) => (60 * count) / periods.length_s;
   const offered = { name: "offered", color: GREY, values: subject.periods.map((one) => perMinute(one.queries)) };
   const admitted = each((run) => run.periods.map((one) => perMinute(one.queries - one.refused)));
   const refused = each((run) =>
     run.periods.map((one) => (one.queries ? (100 * one.refused_value) / (one.value || 1) : null)),
   );
-  byId("legend").append(...[...admitted, offered].map((one) => key(one.name, one.color)));
-  byId("plots").append(
+  byId("legend").replaceChildren(...[...admitted, offered].map((one) => key(one.name, one.color)));
+  byId("plots").replaceChildren(
     plot("Queries admitted a minute", periods, [...admitted, offered], number),
     plot("Share of the arriving value that is refused", periods, refused, percent),
     plot(
@@ -117,34 +97,41 @@ function showPlots() {
 /** @type {(values: (number | null)[]) => number} */
 const mean = (values) => sum(values) / (values.filter((value) => value !== null).length || 1);
 
+/** What the refusals name, and then what else hindsight would pay for. */
 function showEnlargements() {
-  const first = (unit) => bound.enlargements.filter((one) => one.unit === unit).slice(0, MOST_ROWS / 2);
-  const best = [...first("cores"), ...first("Gbit/s")].sort((a, b) => b.value_per_percent - a.value_per_percent);
-  const rows = best.map(({ name, capacity, unit, value_per_percent: gain }) => {
-    const ends = name.split("<>");
-    const names = [ends.join(">"), [...ends].reverse().join(">")];
-    const tracks = subject.tracks.filter((track) => names.includes(track.name));
-    const step = unit === "cores" ? 100 : 1;
+  const sorted = (name) => name.split("<>").sort().join("<>");
+  const priced = (bound?.enlargements ?? []).map(({ name, capacity, unit, value_per_percent: gain }) =>
+    unit === "cores"
+      ? { name, kind: "COMPUTE", capacity: 1e3 * capacity, gain }
+      : { name, kind: "LINK", capacity: 1e6 * capacity, gain },
+  );
+  const among = (all, one) => all.find((other) => sorted(other.name) === sorted(one.name));
+  const named = subject.obstacles.slice(0, MOST_ROWS - 3);
+  const shown = [...named, ...priced.filter((one) => !among(named, one))].slice(0, MOST_ROWS);
+  const rows = shown.map((one) => {
+    const bandwidth = one.kind === "LINK" || one.name.startsWith("bandwidth:");
+    const amount = (count) => (bandwidth ? `${number(count / 1e6)} Gbit/s` : `${number(count / 1e3)} cores`);
+    const tracks = subject.tracks.filter((track) => sorted(track.name.replace(">", "<>")) === sorted(one.name));
+    const refused = among(subject.obstacles, one)?.refused ?? 0;
     return [
-      ends.length === 1 ? `site ${name}` : `link ${ends.join(" – ")}`,
-      `${number(capacity)} ${unit}`,
-      bar(number(gain), gain / best[0].value_per_percent, INK),
-      `${number((100 * gain * step) / capacity)} for ${step} ${unit}`,
-      percent(100 * most(tracks.map((track) => mean(track.fills)))),
-      number(sum(tracks.map((track) => track.blocked))),
+      placeName(one),
+      bar(number(refused), refused / most(named.map((other) => other.refused)), INK),
+      amount(one.capacity),
+      tracks.length ? percent(100 * most(tracks.map((track) => mean(track.fills)))) : "–",
+      one.needed ? amount(one.needed) : "–",
+      ...(bound ? [among(priced, one) ? number(among(priced, one).gain) : "–"] : []),
     ];
   });
-  const heads = [
-    "",
-    "Capacity",
-    "Value gained for 1% more",
-    "The same, by size",
-    `Mean fill (${subject.policy})`,
-    `Refusals that name it (${subject.policy})`,
-  ];
+  const heads = ["Resource", "Refusals that name it", "Capacity", "Mean fill", "Largest need that never fits"];
+  const none = subject.reasons.length
+    ? "No refusal names a site, link or quota: see the reasons above."
+    : "Nothing: no query is refused.";
   byId("enlarge").append(
-    rows.length ? table(heads, rows) : "Nothing: the bound finds no site or link that holds hindsight back.",
+    rows.length ? table("What to enlarge", bound ? [...heads, "Value for 1% more"] : heads, rows) : none,
   );
+  byId("enlarge-note").textContent = rows.length
+    ? `${bound ? "The value is what hindsight would gain at today's size, so each further 1% gains less. " : ""}To test a change, use “tollgate what-if”.`
+    : "";
 }
 
 /** One row for each set of queries, given by its name and its count in each run. @type {(head: string, sets: [string, Count[]][]) => Element} */
@@ -162,7 +149,8 @@ function refusalTable(head, sets) {
       percent(100 * share(count)),
     );
   return table(
-    [head, "Queries", ...runs.map((run) => run.policy)],
+    head,
+    [head, "Queries", ...runs.map((run) => run.name)],
     sets.map(([name, counts]) => [
       html("span", { title: name }, name),
       number(counts[0].queries),
@@ -192,7 +180,7 @@ function showRefusals() {
 
 /** Darkens slowly at first, so that the last few percent stand out. @type {Scale} */
 const FILL = {
-  color: (share) => `hsl(${200 + 22 * share} 70% ${96 - 28 * share - 48 * share ** 6}%)`,
+  color: (share) => shade(200 + 22 * share, 70, 28 * share + 48 * share ** 6),
   share: (fill) => fill,
   low: "0%",
   high: "100%",
@@ -201,11 +189,11 @@ const FILL = {
 
 /** One to three powers of ten, which end just below the run's rarest peaks. @type {(run: Run) => Scale} */
 function priceScale(run) {
-  const prices = Float64Array.from(run.tracks.flatMap((track) => track.prices.filter((price) => price > 0))).sort();
+  const prices = Float64Array.from(run.tracks.flatMap((track) => track.prices.filter((price) => price > 1e-9))).sort();
   const top = prices[Math.floor(0.995 * prices.length)] ?? 1;
   const powers = Math.min(3, Math.max(1, Math.log10(top / (prices[0] ?? top))));
   return {
-    color: (share) => `hsl(${48 - 46 * share} 85% ${96 - 64 * share ** 1.6}%)`,
+    color: (share) => shade(48 - 46 * share, 85, 64 * share ** 1.6),
     share: (price) => 1 + Math.log10(price / top) / powers,
     low: `≤ ${number(top / 10 ** powers)}`,
     high: `≥ ${number(top)}`,
@@ -236,11 +224,25 @@ function showMaps() {
   );
 }
 
-showHeadline();
+/** Charts are drawn at their real size and in the page's own colors, so that their text stays readable. */
+function drawCharts() {
+  showTradeOff();
+  showPlots();
+  showMaps();
+}
+
+showAnswer();
+showReasons();
+showChanges();
 showPolicies();
-showPlots();
 showEnlargements();
 showRefusals();
-byId("policy").append(...runs.map((run) => html("option", {}, run.policy)));
+byId("policy").append(...runs.map((run) => html("option", {}, run.name)));
 for (const control of ["policy", "filter", "all"]) byId(control).addEventListener("input", showMaps);
-showMaps();
+drawCharts();
+DARK.addEventListener("change", drawCharts);
+let drawnWidth = innerWidth;
+addEventListener("resize", () => {
+  if (innerWidth !== drawnWidth) drawCharts();
+  drawnWidth = innerWidth;
+});

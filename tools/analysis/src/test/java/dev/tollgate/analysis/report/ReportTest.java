@@ -14,6 +14,8 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.ReplayObserver;
+import dev.tollgate.replay.ReplaySummary;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +24,6 @@ import org.junit.jupiter.api.Test;
 class ReportTest {
     private static final String MARKUP = "</script><!--<img src=x>/*DATA*/";
 
-    record Summary(double refusedPercent) {}
-
     @Test
     void carriesTheSumsAndKeepsUsersTextAsData() throws IOException {
         Query small = Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4)));
@@ -31,18 +31,21 @@ class ReportTest {
                 new TraceLine(10, 5, small),
                 new TraceLine(13, 500, small.withTenant(MARKUP).withValue(3)));
         Periods periods = Periods.of(trace);
-        Recording recording =
-                new Recording(Estate.of(new Topology(List.of(new Site("a", "r", 1, 8)), List.of())), periods);
+        Recording recording = new Recording(
+                Estate.of(new Topology(List.of(new Site("a", "r", 1, 8)), List.of())), periods, ReplayObserver.NONE);
         Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of(), Map.of()), 2.5);
-        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1));
+        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 10);
         recording.decided(
                 trace.get(1),
-                new Decision.Rejection("q", "congested", true, null, List.of(new Decision.Blocker("a", 1, 0)), ""));
+                new Decision.Rejection("q", "congested", true, null, List.of(new Decision.Blocker("a", 1, 0)), ""),
+                13);
         recording.sampled(10.2, holding(2000));
         recording.sampled(10.7, holding(6000));
 
         Bound bound = new Bound(2, 4, 4, 0, 0, 1, List.of());
-        String html = new Report(MARKUP, periods, List.of(recording.finish("p", new Summary(75))), bound).html();
+        ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, Map.of(), 0);
+        List<Recording.Run> runs = List.of(recording.finish("p", summary, 0));
+        String html = new Report(MARKUP, periods, runs, "p", List.of(), List.of(), bound).html();
 
         assertThat(html).doesNotContain("<img", "<!--", " src=\"", "innerHTML");
         int start = html.indexOf("id=\"data\">") + "id=\"data\">".length();
@@ -54,7 +57,7 @@ class ReportTest {
         assertThat(run.at("/periods/2/refused_value").asDouble()).isEqualTo(3);
         assertThat(run.get("sizes").fieldNames()).toIterable().containsExactly("1", "3");
         assertThat(run.at("/tracks/0/fills").toString()).isEqualTo("[0.5,null,null]");
-        assertThat(run.at("/tracks/0/blocked").asInt()).isEqualTo(1);
+        assertThat(run.at("/obstacles/0/refused").asInt()).isEqualTo(1);
     }
 
     private static CapacityView holding(long millicores) {

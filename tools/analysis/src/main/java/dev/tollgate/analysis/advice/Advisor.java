@@ -1,0 +1,147 @@
+package dev.tollgate.analysis.advice;
+
+import dev.tollgate.analysis.advice.Selection.Chosen;
+import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.ReplayOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds the copies that save most, in refused value and dollars. The prices tell where data is wanted, but copies change
+ * the prices, so it goes in rounds: replay with the copies so far, and choose them all again at the prices seen so far.
+ */
+public final class Advisor {
+    private static final int ROUNDS = 3;
+
+    /** The first round's prices are those of an estate that lacks the copies, and so count for little afterwards. */
+    private static final double FIRST_ROUND_WEIGHT = 0.1;
+
+    /** Bounds a selection's memory and time: this many tasks, over the number of sites. */
+    private static final int TASKS_BY_SITES = 3_000_000;
+
+    private final Topology topology;
+    private final Catalog catalog;
+    private final double diskGb;
+    private final ReplayOptions options;
+    private final Consumer<String> progress;
+    private final Graph graph;
+    private final List<TraceLine> trace;
+    private final double spanS;
+    private final double usdWeight;
+    private final List<Trial> rounds = new ArrayList<>();
+
+    /** The disk is that for copies, at each site. */
+    public Advisor(
+            Topology topology,
+            Catalog catalog,
+            Excerpt excerpt,
+            double diskGb,
+            ReplayOptions options,
+            Consumer<String> progress) {
+        this.topology = topology;
+        this.catalog = catalog;
+        this.diskGb = diskGb;
+        this.options = options;
+        this.progress = progress;
+        graph = new Graph(Estate.of(topology));
+        trace = excerpt.lines().stream()
+                .map(line -> Copying.applyTo(line, catalog))
+                .toList();
+        spanS = excerpt.spanS();
+        usdWeight = 1 / options.policy().start(graph.estate, 0).usdPerValue();
+    }
+
+    public Advice advise() {
+        Map<String, Dataset> datasets = Dataset.readBy(trace, catalog, diskGb);
+        if (datasets.isEmpty()) {
+            throw new InvalidInputException(
+                    "catalog",
+                    "gives gb_per_day for no table that the trace reads. Add it, and check the inputs' names.");
+        }
+        List<Task> tasks = Task.of(trace, datasets);
+        List<PricedTask> priced = List.of();
+        List<Chosen> chosen = List.of();
+        for (int round = 1; round <= ROUNDS; round++) {
+            Trial trial = trial(List.of(round == 1 ? catalog : with(chosen)));
+            rounds.add(trial);
+            progress.accept("Round %d of %d: %.3f%% refused with %,d copies"
+                    .formatted(
+                            round,
+                            ROUNDS,
+                            trial.summary.refusedPercent(),
+                            round == 1 ? catalog.copies().size() : chosen.size()));
+            priced = price(tasks, new Random(round));
+            chosen = select(priced, spanS);
+        }
+
+        progress.accept("Checking on traffic that the copies were not chosen for");
+        double middleS = trace.get(trace.size() / 2).atS();
+        Catalog byFirstHalf = with(selectByHalf(priced, line -> line.atS() < middleS));
+        Catalog bySecondHalf = with(selectByHalf(priced, line -> line.atS() >= middleS));
+        List<Trial> checks = Stream.of(List.of(with(chosen)), List.of(bySecondHalf, byFirstHalf))
+                .parallel()
+                .map(this::trial)
+                .toList();
+        return new Findings(graph, catalog, trace, spanS, usdWeight)
+                .advice(chosen, rounds.get(0), checks.get(0), checks.get(1));
+    }
+
+    /** Each task meets the prices of one of the rounds, and the later ones more often. */
+    private List<PricedTask> price(List<Task> tasks, Random random) {
+        record Draw(Task task, Trial round) {}
+        List<Draw> draws = new ArrayList<>();
+        for (Task task : Task.sample(tasks, TASKS_BY_SITES / graph.sites, random)) {
+            int round = 0;
+            for (double left = random.nextDouble() - weight(0); left > 0 && round + 1 < rounds.size(); ) {
+                left -= weight(++round);
+            }
+            draws.add(new Draw(task, rounds.get(round)));
+        }
+        return draws.parallelStream()
+                .map(draw -> new PricedTask(
+                        draw.task(),
+                        graph,
+                        draw.round().prices,
+                        draw.round().pricedAtS(draw.task().line()),
+                        usdWeight))
+                .toList();
+    }
+
+    private List<Chosen> selectByHalf(List<PricedTask> priced, Predicate<TraceLine> half) {
+        return select(priced.stream().filter(one -> half.test(one.task.line())).toList(), spanS / 2);
+    }
+
+    private List<Chosen> select(List<PricedTask> priced, double overS) {
+        double[] meanPrices = new double[graph.estate.resourceCount()];
+        for (int round = 0; round < rounds.size(); round++) {
+            double[] prices = rounds.get(round).prices.meanPrices();
+            for (int resource = 0; resource < prices.length; resource++) {
+                meanPrices[resource] += weight(round) * prices[resource];
+            }
+        }
+        return Selection.of(priced, graph, new Feeds(graph, meanPrices, usdWeight, overS), catalog, diskGb);
+    }
+
+    /** They add up to 1. */
+    private double weight(int round) {
+        double total = FIRST_ROUND_WEIGHT + rounds.size() * (rounds.size() - 1) / 2.0;
+        return (round == 0 ? FIRST_ROUND_WEIGHT : round) / total;
+    }
+
+    private Trial trial(List<Catalog> catalogs) {
+        return new Trial(topology, trace, options, catalogs);
+    }
+
+    private Catalog with(List<Chosen> chosen) {
+        return catalog.withCopies(chosen.stream().map(Chosen::copy).toList());
+    }
+}

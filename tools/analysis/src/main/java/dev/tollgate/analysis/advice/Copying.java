@@ -1,0 +1,133 @@
+package dev.tollgate.analysis.advice;
+
+import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Copy;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a catalog's copies do to an estate and its traffic: more places to read from, and feeds that take from the links. */
+public final class Copying {
+    private Copying() {}
+
+    /** Each input that the catalog knows gets the sites that can serve it. */
+    public static TraceLine applyTo(TraceLine line, Catalog catalog) {
+        Query query = line.query();
+        List<Input> inputs = new ArrayList<>();
+        for (Input input : query.inputs()) {
+            Catalog.Table entry = input.name().isEmpty() ? null : catalog.entryOf(input.name());
+            List<String> sites = entry == null ? input.sites() : catalog.sitesWith(input.name(), entry, input.days());
+            inputs.add(sites.equals(input.sites()) ? input : input.withSites(sites));
+        }
+        return inputs.equals(query.inputs()) ? line : new TraceLine(line.atS(), line.runsS(), query.withInputs(inputs));
+    }
+
+    /** A link has one speed, so both directions lose the larger feed. */
+    public static Topology lessFeeds(Topology topology, Catalog catalog) {
+        Map<String, Double> feeds = gbPerDayByLink(Estate.of(topology), catalog);
+        List<Link> links = new ArrayList<>();
+        for (Link link : topology.links()) {
+            double gbPerDay = Math.max(
+                    feeds.getOrDefault(Resource.linkName(link.a(), link.b()), 0.0),
+                    feeds.getOrDefault(Resource.linkName(link.b(), link.a()), 0.0));
+            double gbps = Math.max(0, link.gbps() - gbps(gbPerDay));
+            links.add(new Link(link.a(), link.b(), gbps, link.usdPerGb(), link.usdPerGbBack(), link.rttMs()));
+        }
+        return new Topology(topology.sites(), links, topology.tenants(), topology.admissionUsd());
+    }
+
+    /** The catalog with one more copy, or a copy of another length, fed by the cheapest route. */
+    public static Catalog withCopy(Catalog catalog, Estate estate, String table, String site, int days) {
+        Catalog.Table entry = catalog.entryOf(table);
+        if (entry == null || estate.siteIndex(site) == Estate.NONE) {
+            throw new InvalidInputException(
+                    "",
+                    entry == null
+                            ? "The catalog has no table or shard '" + table + "'."
+                            : "There is no site '" + site + "'.");
+        }
+        List<String> route = new Graph(estate).cheapestRoute(entry.sites(), site, entry.allowedSites());
+        if (route.isEmpty()) {
+            throw new InvalidInputException(
+                    "", "No route within its allowed_sites brings " + table + " to " + site + ".");
+        }
+        List<Copy> copies = new ArrayList<>(catalog.copies());
+        copies.removeIf(
+                copy -> copy.site().equals(site) && catalog.copiesOf(table).contains(copy));
+        copies.add(new Copy(table, site, days, route));
+        return catalog.withCopies(copies);
+    }
+
+    /** Throws an {@link InvalidInputException} if a table or a copy is at a site that the estate lacks. */
+    public static void checkSites(Catalog catalog, Estate estate) {
+        catalog.tables().forEach(table -> table.sites().forEach(site -> checkSite(table.name(), site, estate)));
+        catalog.copies().forEach(copy -> checkSite(copy.table(), copy.site(), estate));
+    }
+
+    private static void checkSite(String table, String site, Estate estate) {
+        if (estate.siteIndex(site) == Estate.NONE) {
+            throw new InvalidInputException(
+                    "catalog", "has " + table + " at '" + site + "', which the topology lacks. Correct one of them.");
+        }
+    }
+
+    public static double upkeepUsdPerDay(Estate estate, Catalog catalog) {
+        return catalog.copies().stream()
+                .mapToDouble(copy -> gbPerDay(catalog, copy) * usdPerGb(estate, copy.route()))
+                .sum();
+    }
+
+    static Map<String, Double> gbPerDayByLink(Estate estate, Catalog catalog) {
+        Map<String, Double> feeds = new TreeMap<>();
+        for (Copy copy : catalog.copies()) {
+            links(estate, copy.route()).forEach(link -> feeds.merge(link.name(), gbPerDay(catalog, copy), Double::sum));
+        }
+        return feeds;
+    }
+
+    static double gbps(double gbPerDay) {
+        return gbPerDay * 8 / 86_400;
+    }
+
+    static double usdPerGb(Estate estate, List<String> route) {
+        return links(estate, route).stream().mapToDouble(Resource::usdPerGb).sum();
+    }
+
+    /** How many days the catalog's copy at that site holds: 0 if there is none. */
+    static int daysAt(Catalog catalog, String table, String site) {
+        return catalog.copiesOf(table).stream()
+                .filter(copy -> copy.site().equals(site))
+                .mapToInt(Copy::days)
+                .sum();
+    }
+
+    static List<Resource> links(Estate estate, List<String> route) {
+        List<Resource> links = new ArrayList<>();
+        for (int hop = 1; hop < route.size(); hop++) {
+            String name = Resource.linkName(route.get(hop - 1), route.get(hop));
+            if (estate.resourceIndex(name) == Estate.NONE) {
+                throw new InvalidInputException(
+                        "copies",
+                        "has the route " + route + ", but there is no link " + name + ". Correct or remove it.");
+            }
+            links.add(estate.resource(estate.resourceIndex(name)));
+        }
+        return links;
+    }
+
+    /** 0 if the catalog does not say. */
+    static double gbPerDay(Catalog catalog, Copy copy) {
+        Catalog.Table entry = catalog.entryOf(copy.table());
+        Double gbPerDay = entry == null ? null : entry.gbPerDay();
+        return gbPerDay == null ? 0 : gbPerDay;
+    }
+}

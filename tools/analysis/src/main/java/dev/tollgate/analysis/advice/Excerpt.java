@@ -1,0 +1,116 @@
+package dev.tollgate.analysis.advice;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.TraceLine;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * As much of a trace as can be replayed several times in a few minutes: all of it, or else slices of ten minutes that
+ * are spread evenly over it. Effort is counted, never timed, so the same trace always gives the same excerpt.
+ */
+public final class Excerpt {
+    private static final double SLICE_S = 600;
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
+    /** In queries on a dozen sites. */
+    private static final double MOST_EFFORT = 450_000;
+
+    /** A spell in which nothing runs is cut to this. */
+    private static final double LONGEST_LULL_S = 5;
+
+    private static final class Slice {
+        final List<TraceLine> lines = new ArrayList<>();
+        double effort;
+    }
+
+    private final double effortPerQuery;
+    private final double effortPerS;
+    private final TreeMap<Long, Slice> slices = new TreeMap<>();
+    /** Slices of this rank or more are left out. */
+    private double cutRank = 1;
+
+    private double effort;
+    private long queries;
+    private double firstS;
+    private double lastS;
+    private double busyUntilS;
+    private double lastKeptS;
+
+    public Excerpt(Estate estate) {
+        effortPerQuery = 0.8 + estate.siteCount() / 60.0;
+        // Every two cells exchange news of every resource, whether or not a query comes.
+        effortPerS = 5 + estate.cellCount() * estate.resourceCount() / 30.0;
+    }
+
+    /** The lines come in order of time. */
+    public void add(TraceLine line) {
+        firstS = queries++ == 0 ? line.atS() : firstS;
+        double busyS = queries == 1 ? 0 : Math.min(line.atS(), busyUntilS + LONGEST_LULL_S) - lastS;
+        lastS = line.atS();
+        busyUntilS = Math.max(busyUntilS, line.atS() + line.runsS());
+        long index = (long) ((line.atS() - firstS) / SLICE_S);
+        if (rank(index) >= cutRank || effort > MOST_EFFORT) {
+            return;
+        }
+        Slice slice = slices.computeIfAbsent(index, unused -> new Slice());
+        double more = effortPerQuery + effortPerS * Math.min(busyS, SLICE_S);
+        slice.lines.add(line);
+        slice.effort += more;
+        effort += more;
+        lastKeptS = line.atS();
+        while (effort > MOST_EFFORT && slices.size() > 1) {
+            long dropped = slices.keySet().stream()
+                    .max(Comparator.comparingDouble(Excerpt::rank))
+                    .orElseThrow();
+            cutRank = rank(dropped);
+            effort -= requireNonNull(slices.remove(dropped)).effort;
+        }
+    }
+
+    /** Of the whole trace. */
+    public long queries() {
+        return queries;
+    }
+
+    /** The slices end to end, from 0. */
+    List<TraceLine> lines() {
+        List<TraceLine> lines = new ArrayList<>();
+        double shiftS = firstS;
+        double idleFromS = 0;
+        long next = 0;
+        for (var slice : slices.entrySet()) {
+            for (; next < slice.getKey(); next++) {
+                shiftS += rank(next) >= cutRank ? SLICE_S : 0;
+            }
+            for (TraceLine line : slice.getValue().lines) {
+                shiftS = Math.max(shiftS, line.atS() - idleFromS - LONGEST_LULL_S);
+                double atS = Math.max(
+                        lines.isEmpty() ? 0 : lines.get(lines.size() - 1).atS(), line.atS() - shiftS);
+                lines.add(new TraceLine(atS, line.runsS(), line.query()));
+                idleFromS =
+                        Math.max(idleFromS, atS + line.runsS() + line.query().maxWaitS());
+            }
+        }
+        return lines;
+    }
+
+    /** For how much of the trace's time the lines stand, lulls included. */
+    double spanS() {
+        double endS = (effort > MOST_EFFORT ? lastKeptS : lastS) - firstS;
+        double spanS = 0;
+        for (long index = 0; index * SLICE_S < endS; index++) {
+            spanS += rank(index) < cutRank ? Math.min(SLICE_S, endS - index * SLICE_S) : 0;
+        }
+        return Math.max(1, spanS);
+    }
+
+    /** From 0 to 1. The slices below any rank are evenly spread, and in step with no hour or day. */
+    private static double rank(long index) {
+        return index * GOLDEN_RATIO % 1;
+    }
+}

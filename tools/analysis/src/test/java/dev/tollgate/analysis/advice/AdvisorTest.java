@@ -1,0 +1,163 @@
+package dev.tollgate.analysis.advice;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tollgate.analysis.workload.Partitions;
+import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Copy;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.ReplayOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdvisorTest {
+    /** The data is at a, and the work must run at c. The direct link is dear, and all are thin. */
+    private static final Topology TRIANGLE = new Topology(
+            Stream.of("a", "b", "c").map(name -> new Site(name, "r", 10, 10)).toList(),
+            List.of(new Link("a", "b", 1, 0.01, 5), new Link("b", "c", 1, 0.01, 5), new Link("a", "c", 1, 0.1, 5)));
+
+    private static final Catalog TABLES = new Catalog(List.of(table("hot", null), table("cold", null)));
+
+    @Test
+    void theHotTablesWeekGetsTheDiskWhereTheWorkRunsAndTheColdOnesStopsShort() {
+        Advice advice = advise(TRIANGLE, TABLES, reads(index -> index % 10 == 0 ? "cold" : "Hot"), 700);
+
+        assertThat(advice.copies())
+                .map(Advice.Entry::copy)
+                .containsExactly(
+                        new Copy("Hot", "c", 7, List.of("a", "b", "c")), new Copy("cold", "b", 7, List.of("a", "b")));
+        assertThat(advice.today().refusedPercent()).isGreaterThan(30);
+        assertThat(advice.predicted().refusedPercent()).isZero();
+        Advice.Effect effect = advice.copies().get(0).effect();
+        assertThat(effect.upkeepUsdPerMonth()).isEqualTo(30 * 100 * 0.02);
+        assertThat(effect.firstFillUsd()).isEqualTo(7 * 100 * 0.02);
+        assertThat(effect.gbReadPerDay()).isCloseTo(0.9 * 86_400 * 0.6, within(1000.0));
+        assertThat(advice.upkeepGbps()).containsOnlyKeys("a>b", "b>c");
+    }
+
+    @Test
+    void keepsTheCopyAndItsFeedWithinTheTablesResidency() {
+        Catalog confined = new Catalog(List.of(table("hot", List.of("a", "c")), table("cold", List.of("a", "b"))));
+        Advice advice = advise(TRIANGLE, confined, reads(index -> index % 2 == 0 ? "hot" : "cold"), 10_000);
+
+        assertThat(advice.copies()).map(Advice.Entry::copy).contains(new Copy("hot", "c", 7, List.of("a", "c")));
+        assertThat(advice.copies())
+                .noneMatch(copy -> copy.table().equals("cold") && copy.site().equals("c"));
+    }
+
+    @Test
+    void predictsNoGainWhereTheTrafficMovesOnToOtherTables() {
+        Advice advice = advise(TRIANGLE, TABLES, reads(index -> index < 60 ? "hot" : "cold"), 10_000);
+
+        assertThat(advice.fitted().refusedPercent()).isZero();
+        assertThat(advice.predicted().refusedPercent()).isCloseTo(advice.today().refusedPercent(), within(5.0));
+    }
+
+    @Test
+    void dropsACopyThatIsNotReadAndFillsOnlyTheDaysThatAreNew() {
+        Copy unread = new Copy("cold", "c", 4, List.of());
+        Catalog catalog = TABLES.withCopies(List.of(unread, new Copy("hot", "c", 3, List.of())));
+        Advice advice = advise(TRIANGLE, catalog, reads(index -> "hot"), 700);
+
+        assertThat(advice.dropped()).containsExactly(unread);
+        assertThat(advice.copies()).map(copy -> copy.effect().firstFillGb()).containsExactly(400.0);
+    }
+
+    @Test
+    void advisesNothingThatCostsMoreThanItSavesOrHasNoRoom() {
+        Catalog bulky = new Catalog(List.of(new Catalog.Table("hot", null, List.of("a"), 1, null, 365, 1e6, null)));
+        assertThat(advise(TRIANGLE, bulky, reads(index -> "hot"), 1e9).copies()).isEmpty();
+        assertThat(advise(TRIANGLE, TABLES, reads(index -> "hot"), 0).copies()).isEmpty();
+        assertThatThrownBy(() -> advise(TRIANGLE, TABLES, reads(index -> "other"), 1e9))
+                .hasMessageContaining("gives gb_per_day for no table");
+    }
+
+    @Test
+    void onAWholeEstateItKeepsEveryRuleAndHelpsLaterTraffic() {
+        Workload workload = Workload.of("ocean", 5).withSeconds(480).withPerMinute(1000);
+        Partitions partitions = new Partitions(80, 5);
+        List<TraceLine> all = new ArrayList<>();
+        workload.forEach(line -> all.add(partitions.withDays(line)));
+        Catalog catalog = new Catalog(partitions.tables());
+        Advice advice = advise(workload.topology(), catalog, all.subList(0, all.size() / 2), 20_000);
+
+        Map<String, Double> disks = new HashMap<>();
+        List<Copy> earlier = new ArrayList<>();
+        for (Advice.Entry copy : advice.copies()) {
+            Catalog.Table table = catalog.entryOf(copy.table());
+            assertThat(catalog.withCopies(earlier).sitesWith(copy.table(), table, 1))
+                    .contains(copy.route().get(0));
+            assertThat(copy.route()).allMatch(table::allows);
+            assertThat(disks.merge(copy.site(), copy.days() * table.gbPerDay(), Double::sum))
+                    .isLessThanOrEqualTo(20_000);
+            earlier.add(copy.copy());
+        }
+        List<Double> refused = Stream.of(catalog, catalog.withCopies(earlier))
+                .map(one -> new Trial(
+                        workload.topology(), all.subList(all.size() / 2, all.size()), options(), List.of(one)))
+                .map(trial -> trial.summary.refusedPercent())
+                .toList();
+        assertThat(refused.get(1)).isLessThan(0.7 * refused.get(0));
+    }
+
+    @Test
+    void aLongTraceIsCutToSlicesFromAllOfItAtTheSameRate() {
+        Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
+        Query query = reads(index -> "hot").get(0).query();
+        int week = 7 * 86_400;
+        IntStream.range(0, week).forEach(second -> excerpt.add(new TraceLine(second, 1 + second / 86_400, query)));
+
+        List<TraceLine> lines = excerpt.lines();
+        assertThat(lines.size()).isBetween(10_000, week / 4);
+        assertThat(excerpt.spanS()).isCloseTo(lines.size(), within(1.0));
+        assertThat(lines.get(lines.size() - 1).atS()).isCloseTo(lines.size(), within(1.0));
+        for (double day = 1; day <= 7; day++) {
+            double runsS = day;
+            assertThat(lines.stream().filter(line -> line.runsS() == runsS).count())
+                    .isCloseTo(lines.size() / 7, within(1300L));
+        }
+    }
+
+    private static Advice advise(Topology topology, Catalog catalog, List<TraceLine> trace, double diskGb) {
+        Excerpt excerpt = new Excerpt(Estate.of(topology));
+        trace.forEach(excerpt::add);
+        return new Advisor(topology, catalog, excerpt, diskGb, options(), line -> {}).advise();
+    }
+
+    private static ReplayOptions options() {
+        return ReplayOptions.of(Policies.named(Policies.DEFAULT));
+    }
+
+    /** One a second for two minutes, of one to seven days. The links carry fewer than half of them. */
+    private static List<TraceLine> reads(IntFunction<String> table) {
+        return IntStream.range(0, 120)
+                .mapToObj(index -> {
+                    Input input =
+                            new Input(table.apply(index), List.of("a"), 0.6, 1, 0, true, null, null, 1 + index % 7);
+                    Query query = new Query(
+                            "q" + index, 10, 1, "t", Map.of(), null, 0, null, 30, List.of("c"), false, List.of(input));
+                    return new TraceLine(index, 10, query);
+                })
+                .toList();
+    }
+
+    private static Catalog.Table table(String name, List<String> allowedSites) {
+        return new Catalog.Table(name, null, List.of("a"), 1, allowedSites, 365, 100.0, null);
+    }
+}

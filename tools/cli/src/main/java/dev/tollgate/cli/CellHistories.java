@@ -1,0 +1,72 @@
+package dev.tollgate.cli;
+
+import static dev.tollgate.client.BlockingClient.await;
+
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.model.CapacityView.CellView;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.InvalidInputException;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reads the histories of a running cluster's cells. */
+record CellHistories(TollgateClient client, List<String> leftOut, Terminal messages) {
+    private static final int PAGE = 5000;
+
+    void forEachCell(Consumer<CellView> read) {
+        for (CellView cell : await(client.capacity()).cells()) {
+            try {
+                if (leftOut.contains(cell.name())) {
+                    messages.line("Leaving out the queries of " + cell.name() + ".");
+                } else {
+                    read.accept(cell);
+                }
+            } catch (TollgateException fault) {
+                if (cell.fenced() && fault.status() == 410) {
+                    throw new InvalidInputException(
+                            "--without-cell " + cell.name(),
+                            "is needed, since that cell is fenced and its history is lost.");
+                }
+                throw fault;
+            }
+        }
+    }
+
+    /** The last event before that time, or 0. It is found by halving, so a clock that was set back blurs the edge. */
+    long lastSeqBefore(CellView cell, Instant time) {
+        long before = 0;
+        for (long notBefore = cell.reachable() ? cell.seq() + 1 : Long.MAX_VALUE >> 16; notBefore - before > 1; ) {
+            long middle = (before + notBefore) >>> 1;
+            List<Event> found = await(client.events(cell.name(), middle - 1, 1));
+            if (!found.isEmpty() && found.get(0).time().isBefore(time)) {
+                before = middle;
+            } else {
+                notBefore = middle;
+            }
+        }
+        return before;
+    }
+
+    /** Gives the events after one, up to and with another, or to the end. The next page is fetched meanwhile. */
+    void read(CellView cell, long after, long last, Consumer<Event> each) {
+        Progress progress = new Progress();
+        CompletableFuture<List<Event>> next = page(cell, after, last);
+        for (List<Event> page = await(next); !page.isEmpty(); page = await(next)) {
+            long reached = page.get(page.size() - 1).seq();
+            next = page(cell, reached, last);
+            page.forEach(each);
+            if (progress.isDue()) {
+                messages.line("%s: %,d of %,d events".formatted(cell.name(), reached - after, last - after));
+            }
+        }
+    }
+
+    private CompletableFuture<List<Event>> page(CellView cell, long after, long last) {
+        return after >= last
+                ? CompletableFuture.completedFuture(List.of())
+                : client.events(cell.name(), after, (int) Math.min(PAGE, last - after));
+    }
+}

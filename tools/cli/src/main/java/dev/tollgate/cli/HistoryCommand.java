@@ -1,0 +1,57 @@
+package dev.tollgate.cli;
+
+import dev.tollgate.analysis.querylog.HistoryImport;
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.InvalidInputException;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "history", description = "Writes a running cluster's queries as a trace: by default, the last day's.")
+final class HistoryCommand extends ClientCommand {
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "The trace to write.")
+    Path out = Path.of("");
+
+    @Mixin
+    private final TimeRange range = new TimeRange();
+
+    HistoryCommand() {
+        super(30);
+    }
+
+    @Override
+    int execute() throws IOException {
+        OutputFiles.checkApart("--out", out, List.of());
+        try (TollgateClient client = connect()) {
+            err().line("Wrote %,d queries to %s".formatted(write(client, range, out, err()), out));
+        }
+        return 0;
+    }
+
+    /** Returns the number of queries. */
+    static long write(TollgateClient client, TimeRange range, Path trace, Terminal messages) throws IOException {
+        Instant start = range.start(range.end().minus(Duration.ofDays(1)));
+        CellHistories cells = new CellHistories(client, range.leftOut, messages);
+        try (HistoryImport all = new HistoryImport(OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
+            cells.forEachCell(cell -> {
+                cells.read(cell, cells.lastSeqBefore(cell, start), cells.lastSeqBefore(cell, range.end()), all::add);
+                all.endHistory(range.end());
+            });
+            if (all.queries() == 0) {
+                throw new InvalidInputException("--from", "No query was decided since " + start + ". Start earlier.");
+            }
+            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(trace))) {
+                all.writeTo(out);
+            }
+            return all.queries();
+        }
+    }
+}

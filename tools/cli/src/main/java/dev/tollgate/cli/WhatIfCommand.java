@@ -1,0 +1,205 @@
+package dev.tollgate.cli;
+
+import static dev.tollgate.cli.Wording.number;
+
+import dev.tollgate.analysis.advice.Copying;
+import dev.tollgate.analysis.querylog.CatalogFile;
+import dev.tollgate.analysis.querylog.Spelling;
+import dev.tollgate.analysis.report.Comparison;
+import dev.tollgate.analysis.report.Recording;
+import dev.tollgate.analysis.report.Scenario;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.Replay;
+import dev.tollgate.replay.ReplayObserver;
+import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.replay.ReplaySummary;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "what-if", description = "Replays a trace on the estate as it is and on an edited one, side by side.")
+final class WhatIfCommand implements Callable<Integer> {
+    private static final String AS_IT_IS = "as it is";
+    private static final Pattern LINK = Pattern.compile("([^,>]+)[,>]([^,>]+)");
+    private static final Pattern COPY = Pattern.compile("(.+)=([^=:]+):(\\d{1,6})");
+
+    /** The upkeep is that of the catalog's copies. */
+    record Side(ReplaySummary summary, double upkeepUsdPerDay) {}
+
+    record Result(Side asItIs, Side edited, double spanS) {}
+
+    @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The estate as it is.")
+    Path topology = Path.of("");
+
+    @Option(names = "--trace", required = true, paramLabel = "FILE", description = "The queries, in JSON Lines.")
+    Path trace = Path.of("");
+
+    @Option(names = "--catalog", paramLabel = "FILE", description = "The tables and copies as they are.")
+    @Nullable
+    Path catalog;
+
+    @Option(names = "--servers", paramLabel = "SITE=N", description = "Gives a site so many servers.")
+    Map<String, Integer> servers = new LinkedHashMap<>();
+
+    @Option(names = "--gbps", paramLabel = "A,B=N", description = "Gives a link this speed.")
+    Map<String, Double> gbps = new LinkedHashMap<>();
+
+    @Option(names = "--copy", paramLabel = "TABLE=SITE:DAYS", description = "Adds a copy of a table's newest days.")
+    List<String> copies = new ArrayList<>();
+
+    @Option(names = "--max-wait-s", paramLabel = "S", description = "Lets every query wait so long for room.")
+    @Nullable
+    Double maxWaitS;
+
+    @Option(names = "--max-cores", paramLabel = "TENANT=N", description = "Sets a tenant's quota of cores.")
+    Map<String, Double> maxCores = new LinkedHashMap<>();
+
+    @Option(names = "--max-gbps", paramLabel = "TENANT=N", description = "Sets a tenant's quota of bandwidth.")
+    Map<String, Double> maxGbps = new LinkedHashMap<>();
+
+    @Option(names = "--edited", paramLabel = "FILE", description = "An edited topology, for any other change.")
+    @Nullable
+    Path edited;
+
+    @Option(names = "--edited-catalog", paramLabel = "FILE", description = "An edited catalog, as from advise.")
+    @Nullable
+    Path editedCatalog;
+
+    @Option(names = "--report", paramLabel = "FILE", description = "Gets a web page that compares the two.")
+    @Nullable
+    Path report;
+
+    @Option(names = "--json", description = "Prints JSON.")
+    boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        if (report != null) {
+            OutputFiles.checkApart(
+                    "--report",
+                    report,
+                    Stream.of(topology, trace, catalog, edited, editedCatalog)
+                            .filter(Objects::nonNull)
+                            .toList());
+        }
+        Scenario before = Scenario.of(
+                Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
+        before = catalog == null ? before : withCatalog(before, catalog);
+        Scenario after = edit(before);
+        if (after.equals(before)) {
+            throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
+        }
+        Map<String, Scenario> both = new LinkedHashMap<>(Map.of("edited", after));
+        both.put(AS_IT_IS, before);
+        Comparison comparison = new Comparison(Replay.read(trace, Estate.of(before.topology())), Progress::say);
+        List<Recording.Run> runs = comparison.record(both, ReplayObserver.NONE);
+        Result result = new Result(
+                side(runs.get(1)), side(runs.get(0)), comparison.periods().spanS());
+        (json ? List.of(Json.text(result)) : describe(result)).forEach(System.out::println);
+        if (report != null) {
+            String title = String.valueOf(trace.getFileName());
+            Files.writeString(
+                    report,
+                    comparison.report(title, after, true, runs, AS_IT_IS, null).html());
+            Progress.say("The report is in " + report);
+        }
+        return 0;
+    }
+
+    private Scenario edit(Scenario before) throws IOException {
+        Scenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
+        after = editedCatalog == null ? after : withCatalog(after, editedCatalog);
+        after = maxWaitS == null ? after : after.withMaxWaitS(maxWaitS);
+        for (var site : servers.entrySet()) {
+            after = after.withServers(site.getKey(), site.getValue());
+        }
+        for (var link : gbps.entrySet()) {
+            Matcher ends = match("--gbps", link.getKey(), LINK, "fra,ams=80");
+            after = after.withGbps(ends.group(1), ends.group(2), link.getValue());
+        }
+        for (var tenant : maxCores.entrySet()) {
+            after = after.withMaxCores(tenant.getKey(), tenant.getValue());
+        }
+        for (var tenant : maxGbps.entrySet()) {
+            after = after.withMaxGbps(tenant.getKey(), tenant.getValue());
+        }
+        for (String text : copies) {
+            Matcher copy = match("--copy", text, COPY, "hive.sales.orders=lon:7");
+            Catalog tables = after.catalog();
+            if (tables == null) {
+                throw new InvalidInputException("--copy", "needs --catalog, which says where the table is.");
+            }
+            after = after.withCatalog(Copying.withCopy(
+                    tables,
+                    Estate.of(after.topology()),
+                    copy.group(1),
+                    copy.group(2),
+                    Integer.parseInt(copy.group(3))));
+        }
+        return after;
+    }
+
+    private static Scenario withCatalog(Scenario scenario, Path file) throws IOException {
+        Catalog tables = CatalogFile.read(file, Spelling.LEARNED);
+        Copying.checkSites(tables, Estate.of(scenario.topology()));
+        return scenario.withCatalog(tables);
+    }
+
+    private static Matcher match(String option, String text, Pattern form, String example) {
+        Matcher parts = form.matcher(text);
+        if (!parts.matches()) {
+            throw new InvalidInputException(option, "has '" + text + "'. Give it in the form " + example + ".");
+        }
+        return parts;
+    }
+
+    private static Side side(Recording.Run run) {
+        return new Side(run.summary(), run.upkeepUsdPerDay());
+    }
+
+    private static List<String> describe(Result result) {
+        TextTable table = new TextTable("", AS_IT_IS + ">", "edited>", "change>");
+        double days = result.spanS() / 86_400;
+        row(table, result, "refused, % of value", side -> side.summary().refusedPercent());
+        Stream.of(result.asItIs(), result.edited())
+                .flatMap(side -> side.summary().reasons().keySet().stream())
+                .distinct()
+                .forEach(reason -> row(
+                        table,
+                        result,
+                        "  queries, " + reason,
+                        side -> side.summary().reasons().getOrDefault(reason, 0L)));
+        row(table, result, "work admitted, %", side -> side.summary().workPercent());
+        row(table, result, "bill for the trace, $", side -> side.summary().usd() + days * side.upkeepUsdPerDay());
+        if (result.spanS() >= 60) {
+            row(table, result, "bill a month, $", side -> 30 * (side.summary().usd() / days + side.upkeepUsdPerDay()));
+        }
+        row(table, result, "p99 wait, s", side -> side.summary().p99WaitS());
+        return table.lines();
+    }
+
+    private static void row(TextTable table, Result result, String name, ToDoubleFunction<Side> figure) {
+        double before = figure.applyAsDouble(result.asItIs());
+        double after = figure.applyAsDouble(result.edited());
+        table.row(name, number(before), number(after), (after > before ? "+" : "") + number(after - before));
+    }
+}
