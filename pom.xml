@@ -40,6 +40,9 @@
     <ratis.version>3.3.0</ratis.version>
     <rocksdb.version>11.8.1</rocksdb.version>
     <slf4j.version>2.0.17</slf4j.version>
+    <!-- Test classes that run side by side, for each core: 4 and 6 on 32 cores, and one at a time on a small machine. -->
+    <tests.forks>0.125C</tests.forks>
+    <clusterTests.forks>0.19C</clusterTests.forks>
     <!-- Records that carry arrays do so for speed, and nothing compares them. -->
     <errorprone.flags>-XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF</errorprone.flags>
   </properties>
@@ -168,6 +171,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>${tests.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
@@ -183,6 +187,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <forkCount>${clusterTests.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>jqwik.database =</configurationParameters>

@@ -10,6 +10,11 @@
   <artifactId>tollgate-replica</artifactId>
   <description>One replica of a cell: the ledger on Ratis and RocksDB, and the thread that leads.</description>
 
+  <properties>
+    <!-- Its tests run side by side within one process. -->
+    <tests.forks>1</tests.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tollgate</groupId>

@@ -145,7 +145,7 @@ final class ThreeRelays implements AutoCloseable {
 
     /** Below the range from which the system picks, so that no connection takes it before its relay does. */
     private static String free() {
-        int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+        int port = ThreadLocalRandom.current().nextInt(3_000, 10_000);
         try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return "127.0.0.1:" + socket.getLocalPort();
         } catch (IOException taken) {
