@@ -122,7 +122,7 @@ class Nodes:
             # One silent node must leave time to try another.
             timeout_s = min(SOCKET_TIMEOUT_S, max(0.25, (deadline - time.monotonic()) / 2))
             within_s = timeout_s * ANSWER_WITHIN_S / SOCKET_TIMEOUT_S
-            reply = node.ask(method, f"{path}?timeout_s={within_s:.3f}", payload, timeout_s)
+            reply = node.ask(method, f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}", payload, timeout_s)
             if not reply.inconclusive:
                 return reply
             now = time.monotonic()

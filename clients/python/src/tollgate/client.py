@@ -15,6 +15,7 @@ from .model import Actual, Query, Record
 from .reservation import Reservation
 
 DEFAULT_LEASE_S = 30
+HOME_KEPT_S = 2
 HOLDER_LABEL = "tollgate.holder"
 # After this a release is left to the lease's expiry, so that an outage does not hold up the caller's own error.
 RELEASE_PATIENCE_S = 10
@@ -37,6 +38,7 @@ class Client:
         self._patience_s = patience_s
         # By ID, so that a repeat of an unanswered call is the same holder.
         self._unanswered: dict[str, str] = {}
+        self._homes: dict[str, tuple[float, str]] = {}
 
     @contextmanager
     def reserve(self, query: Query, *, on_lost: Callable[[str], None] | None = None) -> Iterator[Reservation]:
@@ -63,6 +65,16 @@ class Client:
         finally:
             reservation.stop_renewing()
             self._release(reservation.id, ending, body or None)
+
+    def new_id(self, prefix: str, site: str) -> str:
+        """An ID that no query has had: the prefix, a random tag, and the site with a home that answers."""
+        asked_at, suffix = self._homes.get(site, (0.0, ""))
+        if not suffix or time.monotonic() - asked_at > HOME_KEPT_S:
+            reply = self._nodes.call("GET", "/v1/home?site=" + quote(site, safe=""), None, self._deadline())
+            # The first release has no such path, and the submit says what else is wrong.
+            suffix = reply.body["suffix"] if reply.status == 200 else "@" + site
+            self._homes[site] = time.monotonic(), suffix
+        return f"{prefix}.{secrets.token_hex(8)}{suffix}"
 
     def submit(self, query: Query) -> Record:
         """Asks for a decision. The caller renews and ends an admission itself."""

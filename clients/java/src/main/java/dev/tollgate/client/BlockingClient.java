@@ -42,6 +42,10 @@ public final class BlockingClient implements AutoCloseable {
         return await(client.reserve(query));
     }
 
+    public String newId(String prefix, String site) {
+        return await(client.newId(prefix, site));
+    }
+
     public Reservation resume(String id) {
         return await(client.resume(id));
     }

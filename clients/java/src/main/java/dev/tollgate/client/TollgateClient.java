@@ -9,6 +9,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Holder;
+import dev.tollgate.model.Home;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TopologyView;
@@ -59,6 +60,7 @@ public final class TollgateClient implements AutoCloseable {
     private final Dispatcher dispatcher;
     private final LeaseKeeper keeper;
     private final HolderNames holders = new HolderNames();
+    private final Homes homes = new Homes(path -> request("GET", path, null, Home.class));
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private TollgateClient(Context context, ClientOptions options) {
@@ -100,6 +102,11 @@ public final class TollgateClient implements AutoCloseable {
     /** Takes over the lease of a query that was admitted earlier, as after a restart. It may have ended. */
     public CompletableFuture<Reservation> resume(String id) {
         return kept(renewed(id));
+    }
+
+    /** An ID that no query has had: the prefix, a random tag, and the site with a home that answers. */
+    public CompletableFuture<String> newId(String prefix, String site) {
+        return homes.suffixOf(site).thenApply(suffix -> prefix + Tags.fresh() + suffix);
     }
 
     /** Asks for a decision. The caller renews and ends an admission itself. */

@@ -157,6 +157,7 @@ final class AdminHandler {
         boolean[] reachable = new boolean[count];
         long[] held = new long[count];
         long[] usedByOthers = new long[count];
+        long[] withheld = new long[count];
         for (int resource = 0; resource < count; resource++) {
             ResourceState stock = stocks.get(resource);
             borrowed[resource] = books.loans().outstanding(resource, books.cell());
@@ -167,6 +168,7 @@ final class AdminHandler {
             reachable[resource] = stock.reachable;
             held[resource] = stock.held;
             usedByOthers[resource] = stock.usedByOthers;
+            withheld[resource] = stock.withheld;
         }
         return new CellReport(
                 books.cell(),
@@ -183,6 +185,7 @@ final class AdminHandler {
                 loansOut(),
                 held,
                 usedByOthers,
+                withheld,
                 exchange.peers().stream().map(this::contact).toList(),
                 List.of());
     }

@@ -16,6 +16,7 @@ import java.util.List;
  * @param loans those of its own resources that are out
  * @param held what it keeps free for waiting queries
  * @param usedByOthers what other cells use, as it last heard
+ * @param withheld of what has moved to it, the most that queries from before the move may still use
  * @param peers the other cells
  */
 public record CellReport(
@@ -33,6 +34,7 @@ public record CellReport(
         List<CapacityView.LoanView> loans,
         long[] held,
         long[] usedByOthers,
+        long[] withheld,
         List<Contact> peers,
         List<CapacityView.ReplicaView> replicas) {
 
@@ -46,6 +48,7 @@ public record CellReport(
     public CellReport {
         held = requireNonNullElse(held, new long[reserved.length]);
         usedByOthers = requireNonNullElse(usedByOthers, new long[reserved.length]);
+        withheld = requireNonNullElse(withheld, new long[reserved.length]);
         peers = requireNonNullElse(peers, List.of());
         replicas = requireNonNullElse(replicas, List.of());
     }
@@ -77,6 +80,7 @@ public record CellReport(
                 loans,
                 held,
                 usedByOthers,
+                withheld,
                 peers,
                 states);
     }

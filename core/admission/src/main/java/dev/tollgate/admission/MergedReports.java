@@ -53,6 +53,7 @@ final class MergedReports {
                 IntStream.range(0, estate.cellCount()).mapToObj(this::cell).toList();
         return new CapacityView(
                 IntStream.range(0, estate.resourceCount())
+                        .filter(estate::isOpen)
                         .mapToObj(this::resource)
                         .toList(),
                 cells,
@@ -61,8 +62,11 @@ final class MergedReports {
     }
 
     private void addLoanOut(CellReport owner, LoanView loan) {
-        loans.add(loan);
         int resource = estate.resourceIndex(loan.resource());
+        if (resource != Estate.NONE && !estate.isOpen(resource)) {
+            return; // The heir counts it as withheld.
+        }
+        loans.add(loan);
         int borrower = estate.cellIndex(loan.borrower());
         if (resource == Estate.NONE) {
             return;
@@ -78,7 +82,7 @@ final class MergedReports {
     private void addLoansFromSilentOwners(CellReport borrower) {
         for (int index = 0; index < Math.min(estate.resourceCount(), borrower.borrowed().length); index++) {
             Resource resource = estate.resource(index);
-            if (borrower.borrowed()[index] > 0 && !byCell.containsKey(resource.owner())) {
+            if (borrower.borrowed()[index] > 0 && estate.isOpen(index) && !byCell.containsKey(resource.owner())) {
                 loans.add(new LoanView(
                         resource.name(),
                         nameOf(resource.owner()),
@@ -118,7 +122,7 @@ final class MergedReports {
                 resource.name(),
                 resource.capacity(),
                 owner.capacity()[index],
-                reserved,
+                reserved + owner.withheld()[index],
                 possible - reserved,
                 owner.price()[index],
                 nameOf(resource.owner()),

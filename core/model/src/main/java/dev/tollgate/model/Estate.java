@@ -117,6 +117,15 @@ public final class Estate {
                 .toArray();
     }
 
+    /** Those that have, or have had, a quota that the cell owns. */
+    public List<String> tenantsOwnedBy(int cell) {
+        return Arrays.stream(ownedBy(cell))
+                .filter(index -> resources[index].kind() == Resource.Kind.QUOTA && isOpen(index))
+                .mapToObj(index -> resources[index].name().split(":", 2)[1])
+                .distinct()
+                .toList();
+    }
+
     /** The resource that is the site's compute. */
     public int compute(int site) {
         return resourceBetween[site][site];
@@ -146,6 +155,11 @@ public final class Estate {
     /** The index under which a resource is open now, which is its own unless it has moved. */
     public int successor(int resource) {
         return resourceIndex(charter.resources().get(resource));
+    }
+
+    /** False for the old index of a resource that has moved. */
+    public boolean isOpen(int resource) {
+        return successor(resource) == resource;
     }
 
     /** Whether the resource came to its owner by a move. */

@@ -49,9 +49,10 @@ final class CellFigures {
     private List<MetricSnapshot> all() {
         int known = Math.min(estate.resourceCount(), report.reserved().length);
         int[] owned = IntStream.of(estate.ownedBy(report.cell()))
-                .filter(index -> index < known)
+                .filter(index -> index < known && estate.isOpen(index))
                 .toArray();
         int[] held = IntStream.range(0, known)
+                .filter(estate::isOpen)
                 .filter(index -> estate.resource(index).owner() == report.cell() || report.borrowed()[index] > 0)
                 .toArray();
         return List.of(

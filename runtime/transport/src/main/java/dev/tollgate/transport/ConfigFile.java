@@ -2,6 +2,7 @@ package dev.tollgate.transport;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Cell;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
@@ -38,7 +39,9 @@ public final class ConfigFile {
         return new Watched<>(List.of(file), () -> {
             NodeConfig config = read(file);
             first[0] = first[0] == null ? config : first[0];
-            if (!config.withPeers(first[0].peers()).equals(first[0])) {
+            // Only a replica is bound by its founding. Any other node merely starts from it.
+            ClusterConfig founding = (config.role() == Role.REPLICA ? config : first[0]).founding();
+            if (!config.withPeers(first[0].peers()).withFounding(founding).equals(first[0])) {
                 throw new InvalidInputException("", "Only peers can change while the node runs. Restart it.");
             }
             return config;
@@ -85,7 +88,7 @@ public final class ConfigFile {
         Fields.present(path + "site", peer.site());
         checkAddress(path + "mesh", peer.mesh());
         if (Fields.present(path + "role", peer.role()) == Role.REPLICA) {
-            checkCell(path + "cell", peer.cell());
+            Fields.present(path + "cell", peer.cell());
         }
         boolean fellowReplica = config.role() == Role.REPLICA
                 && peer.role() == Role.REPLICA

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cell a replica's cell
  * @param dataDir a replica's folder
- * @param founding the first charter, the same at every node. Later ones come from the log.
+ * @param founding the configuration to start from, the same at all of a cell's replicas. Later ones come from the log.
  * @param peers the other nodes, at the addresses by which this node reaches them
  * @param security null only if every address is on loopback
  * @param relay set for a relay alone
@@ -43,6 +43,10 @@ public record NodeConfig(
 
     public NodeConfig withPeers(List<Peer> others) {
         return new NodeConfig(name, role, site, cell, dataDir, listen, founding, others, security, relay);
+    }
+
+    NodeConfig withFounding(ClusterConfig other) {
+        return new NodeConfig(name, role, site, cell, dataDir, listen, other, peers, security, relay);
     }
 
     /** What a process does. */

@@ -6,6 +6,7 @@ import dev.tollgate.deploy.Seat;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -39,6 +40,12 @@ final class ConfigureCommand implements Callable<Integer> {
     @Option(names = "--data-dir", paramLabel = "DIR", description = "On each host. Default: /var/lib/tollgate.")
     private @Nullable String dataDir;
 
+    @Option(
+            names = "--join",
+            paramLabel = "FILE",
+            description = "What 'cell add --out' wrote. Seats that cell's replicas.")
+    private @Nullable Path join;
+
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
         Kit.Changes changes = Kit.write(
@@ -50,7 +57,8 @@ final class ConfigureCommand implements Callable<Integer> {
                         shape.workers,
                         port,
                         dataDir,
-                        shape.exposure()));
+                        shape.exposure()),
+                join == null ? null : Documents.read(join, TopologyView.class));
         changes.toStop().forEach(seat -> System.out.println("stop  " + seat.host() + " " + seat.name()));
         changes.changedHosts()
                 .forEach(host -> System.out.println(

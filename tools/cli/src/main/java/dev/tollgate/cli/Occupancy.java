@@ -45,6 +45,7 @@ final class Occupancy {
     /** A fenced cell's resources are left out: they are lost, and will never be reported again. */
     List<String> unsettled(Estate estate) {
         return IntStream.range(0, estate.resourceCount())
+                .filter(estate::isOpen)
                 .mapToObj(estate::resource)
                 .filter(resource -> !view.cells().get(resource.owner()).fenced() && !settled(resource))
                 .map(resource -> resource.name() + ": " + remainder(resource))

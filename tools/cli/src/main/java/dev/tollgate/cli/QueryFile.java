@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.Tags;
+import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
@@ -32,7 +33,17 @@ final class QueryFile {
     }
 
     Query read() throws IOException {
-        Query query = Documents.read(file, Query.class);
-        return newId ? query.withId(QueryId.tagged(query.id(), Tags.fresh())) : query;
+        return Documents.read(file, Query.class);
+    }
+
+    /** A new ID gets a home that answers, if the file's names a site. */
+    Query identify(Query query, TollgateClient client) {
+        String id = query.id();
+        String site = QueryId.siteOf(id);
+        if (!newId) {
+            return query;
+        }
+        return query.withId(
+                site == null ? id + Tags.fresh() : client.blocking().newId(id.substring(0, id.indexOf('@')), site));
     }
 }

@@ -50,9 +50,10 @@ final class RunCommand extends ClientCommand {
 
     @Override
     int execute() throws IOException, InterruptedException {
-        Query query = file.read();
+        Query written = file.read();
         try (ExitGuard guard = new ExitGuard(() -> interrupted.complete(true));
                 TollgateClient client = connect()) {
+            Query query = file.identify(written, client);
             announceWait(json, query);
             CompletableFuture<Reservation> decided = client.reserve(query);
             CompletableFuture.anyOf(decided, interrupted)

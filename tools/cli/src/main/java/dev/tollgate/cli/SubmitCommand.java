@@ -18,8 +18,9 @@ final class SubmitCommand extends ClientCommand {
 
     @Override
     int execute() throws IOException {
-        Query query = file.read();
+        Query written = file.read();
         try (TollgateClient client = connect()) {
+            Query query = file.identify(written, client);
             announceWait(json, query);
             QueryRecord record = client.blocking().submit(query);
             print(json, record, Wording.of(record, query));

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             ActivityCommand.class,
             CancelCommand.class,
             TopologyCommand.class,
+            CellCommand.class,
             FenceCommand.class,
             LoadCommand.class,
             BenchCommand.class,

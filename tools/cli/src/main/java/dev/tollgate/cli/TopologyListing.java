@@ -34,7 +34,7 @@ final class TopologyListing {
     }
 
     static Stream<Resource> resources(Estate estate) {
-        return IntStream.range(0, estate.resourceCount()).mapToObj(estate::resource);
+        return IntStream.range(0, estate.resourceCount()).filter(estate::isOpen).mapToObj(estate::resource);
     }
 
     private TextTable sites() {

@@ -1,29 +1,33 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Listen;
 import dev.tollgate.transport.NodeConfig.Peer;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which node runs where. It is kept, so that a later change moves only what it must.
  *
- * @param founding what every node is told, for ever
+ * @param founding what the first cells' replicas are told, for ever
  * @param latest the founding charter with the topology's later edits
  * @param dataDir on each host, the folder that holds its replicas' folders
  */
 public record Deployment(
         ClusterConfig founding,
         ClusterConfig latest,
+        AddedCells added,
         Hosts hosts,
         int workers,
         @Nullable Exposure exposure,
@@ -34,6 +38,7 @@ public record Deployment(
     static final String TOKENS_FILE = "tokens.json";
 
     public Deployment {
+        added = Objects.requireNonNullElse(added, AddedCells.NONE);
         if (port < 1 || port > 65_000) {
             throw new InvalidInputException("--port", "is " + port + ". Give 1 to 65000.");
         }
@@ -44,13 +49,12 @@ public record Deployment(
 
     static Deployment found(
             ClusterConfig founding, Hosts hosts, int workers, @Nullable Exposure exposure, int port, String dataDir) {
-        return new Deployment(founding, founding, hosts, workers, exposure, port, dataDir, List.of())
+        return new Deployment(founding, founding, AddedCells.NONE, hosts, workers, exposure, port, dataDir, List.of())
                 .with(founding.topology(), hosts, workers, exposure);
     }
 
     Deployment with(Topology topology, Hosts listed, int wanted, @Nullable Exposure exposed) {
-        ClusterConfig amended = latest.amend(topology);
-        ClusterConfig charter = amended.topology().equals(latest.topology()) ? latest : amended;
+        ClusterConfig charter = added.amend(latest, topology);
         listed.check(new Estate(charter));
         if (exposed != null) {
             exposed.check(charter.topology());
@@ -58,12 +62,26 @@ public record Deployment(
         return new Deployment(
                 founding,
                 charter,
+                added,
                 listed,
                 wanted,
                 exposed,
                 port,
                 dataDir,
-                Seating.of(charter, listed, Member.spread(wanted, founding), exposed != null, port, seats));
+                Seating.of(charter, added, listed, Member.spread(wanted, founding), exposed != null, port, seats));
+    }
+
+    Deployment joining(TopologyView answer) {
+        return new Deployment(
+                founding,
+                answer.charter(),
+                added.joining(latest, answer),
+                hosts,
+                workers,
+                exposure,
+                port,
+                dataDir,
+                seats);
     }
 
     /** Its files are named relative to its own folder, so that the folder can be put anywhere. */
@@ -82,7 +100,7 @@ public record Deployment(
                         seat.meshAt(bound),
                         member.replica() ? seat.thirdAt(bound) : null,
                         member.carriesData() ? seat.thirdAt(bound) : null),
-                founding,
+                added.foundingOf(member, founding),
                 seats.stream()
                         .filter(other -> (member.carriesData() || other.member().carriesData())
                                 ? member.callsAboutWork(other.member(), estate)

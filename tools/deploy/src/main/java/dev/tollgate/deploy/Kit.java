@@ -6,6 +6,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tokens;
@@ -63,9 +64,20 @@ public final class Kit {
 
     /** Makes the folder, or brings it up to date. A file that is already right is not touched. */
     public static Changes write(Path root, Order order) throws IOException, GeneralSecurityException {
+        return write(root, order, null);
+    }
+
+    /** Also seats the cell that {@code cell add} gave this answer for, and drops the replicas of fenced cells. */
+    public static Changes write(Path root, Order order, @Nullable TopologyView joining)
+            throws IOException, GeneralSecurityException {
         Path state = root.resolve("deployment.json");
         Deployment before = Files.exists(state) ? Documents.read(state, Deployment.class) : null;
-        Deployment deployment = before == null ? found(root, order) : amend(before, order);
+        if (before == null && joining != null) {
+            throw new InvalidInputException(
+                    "--out", root + " is no kit. --join needs the one that the cluster was made with.");
+        }
+        Deployment deployment =
+                before == null ? found(root, order) : amend(joining == null ? before : before.joining(joining), order);
         Kit kit = new Kit(root);
         kit.writeAll(deployment, before == null);
         kit.putJson(state, deployment);
@@ -230,6 +242,10 @@ public final class Kit {
     }
 
     private static List<Seat> without(List<Seat> seats, List<Seat> others) {
-        return seats.stream().filter(seat -> !others.contains(seat)).toList();
+        return seats.stream()
+                .filter(seat -> others.stream()
+                        .noneMatch(other ->
+                                other.name().equals(seat.name()) && other.http().equals(seat.http())))
+                .toList();
     }
 }

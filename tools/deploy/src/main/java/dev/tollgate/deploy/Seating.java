@@ -1,5 +1,6 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
@@ -25,18 +26,29 @@ final class Seating {
 
     static List<Seat> of(
             ClusterConfig charter,
+            AddedCells added,
             Hosts hosts,
             IntUnaryOperator workers,
             boolean relays,
             int basePort,
             List<Seat> before) {
         Seating seating = new Seating(hosts, basePort);
-        List<Member> members = Member.of(
-                charter, site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()), workers, relays);
-        before.stream()
-                .filter(seat -> members.contains(seat.member())
-                        && hosts.at(seat.member().site()).contains(seat.host()))
-                .forEach(seating.seats::add);
+        List<Member> members =
+                Member.of(
+                                charter,
+                                site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
+                                workers,
+                                relays)
+                        .stream()
+                        .filter(member -> !added.fenced(member))
+                        .toList();
+        for (Seat seat : before) {
+            // By name, since an agent stays where it is when its site moves to another cell.
+            members.stream()
+                    .filter(member -> member.name().equals(seat.name())
+                            && hosts.at(member.site()).contains(seat.host()))
+                    .forEach(member -> seating.seats.add(new Seat(member, seat.host(), seat.port())));
+        }
         members.forEach(seating::seatIfStanding);
         seating.seats.sort(Comparator.comparingInt(seat -> members.indexOf(seat.member())));
         return List.copyOf(seating.seats);

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
@@ -22,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +57,33 @@ class KitTest {
                     .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         }
         assertThat(out.resolve("hosts/a1.test/authority.key")).doesNotExist();
+    }
+
+    @Test
+    void aCellThatReplacesALostOneIsFoundedOnTheClustersAnswer() throws Exception {
+        Topology topology = new Topology(
+                Stream.of("a", "b", "c").map(name -> new Site(name, name, 1, 8)).toList(), List.of());
+        Kit.Order order = new Kit.Order(topology, new Hosts(sites, overLink), Founding.DEFAULT, null, null, null, null);
+        List<Seat> before = Kit.write(out, order).toStart();
+        ClusterConfig first = config(before.get(0)).founding();
+        ClusterConfig joined =
+                new Amendment(first, List.of("c")).assign("c-2", new Assignment(true, List.of("c"), null, null, null));
+
+        Kit.Changes changes = Kit.write(out, order, TopologyView.of(joined, true, List.of("c")));
+        assertThat(changes.toStop()).isNotEmpty().allMatch(seat -> seat.name().startsWith("c-replica"));
+        assertThat(changes.toStart()).isNotEmpty().isEqualTo(changes.founders());
+        assertThat(config(changes.founders().get(0)).founding()).isEqualTo(joined);
+        assertThat(config(before.get(0)).founding()).isEqualTo(first);
+        assertThat(config(before.get(0)).peers())
+                .extracting(NodeConfig.Peer::cell)
+                .contains("c-2")
+                .doesNotContain("c");
+
+        ClusterConfig later = joined.amend(new Topology(topology.sites(), List.of(new Link("a", "b", 1, 0, 1))));
+        assertThat(Kit.write(out, order, TopologyView.of(later, true, List.of("c")))
+                        .founders())
+                .isEmpty();
+        assertThat(config(changes.founders().get(0)).founding()).isEqualTo(joined);
     }
 
     @Test

@@ -133,6 +133,7 @@ final class Desk implements AutoCloseable {
                 List.of(),
                 byResource(resource -> 0),
                 byResource(resource -> 0),
+                byResource(resource -> 0),
                 List.of(),
                 List.of());
     }

@@ -5,6 +5,7 @@ import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.testbed.wan.Cuts;
 import dev.tollgate.testbed.wan.WanControl;
 import java.io.IOException;
@@ -59,7 +60,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Makes room for an edited topology's sites and links, which the next {@link #start} starts. It tells no cell. */
     public static void extend(Path dir, Topology edited) throws IOException, InterruptedException {
-        Setup.extend(new ClusterFolder(dir), edited);
+        Setup.extend(new ClusterFolder(dir), plan -> plan.extend(edited));
+    }
+
+    /** Makes room for the cell that {@code cell add} gave this answer for, which the next {@link #start} starts. */
+    public void join(TopologyView answer) throws IOException, InterruptedException {
+        Setup.extend(folder, before -> before.joining(answer));
     }
 
     /** The cluster that a folder holds, running or not. Processes started through it outlive this JVM. */
@@ -117,15 +123,18 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Starts whatever is not running, and returns once every node reaches a leader in every cell. While the WAN has
+     * Starts whatever is not running, but for a cell that has been replaced, and returns once every node reaches a leader in every cell. While the WAN has
      * cuts that may never be, so it then waits only until the nodes listen.
      */
     public void start(Consumer<String> progress) throws IOException, InterruptedException {
         Readiness readiness = new Readiness(http());
+        List<String> fenced = Setup.readPlan(folder).added().fencedCells();
+        List<Node> wanted = nodes().nodes().stream()
+                .filter(node -> !(node.role().equals("replica") && fenced.contains(node.cell())))
+                .toList();
         try (Startup startup = new Startup(folder, processes, lifetime, progress)) {
-            List<Node> started = startup.start(nodes().nodes());
-            progress.accept(
-                    "Started " + started.size() + " of " + nodes().nodes().size() + " processes");
+            List<Node> started = startup.start(wanted);
+            progress.accept("Started " + started.size() + " of " + wanted.size() + " processes");
             startup.await(started, "listen", readiness::listens);
             if (plan.wan() && !wan().cuts().equals(Cuts.NONE)) {
                 progress.accept("The WAN has cuts, so some cells may not admit until it is healed");
@@ -133,8 +142,8 @@ public final class LocalCluster implements AutoCloseable {
                 startup.await(nodes().workers(), "be counted by an agent", readiness::admits);
                 long toldNanos = System.nanoTime() + (nodes().workers().isEmpty() ? 0 : HEALTH_SPREADS.toNanos());
                 // One node waits out the elections, since each that is asked searches for the leaders until they end.
-                startup.await(nodes().serving().subList(0, 1), "find the leaders", readiness::admits);
-                startup.await(nodes().nodes(), "reach every cell", readiness::admits);
+                startup.await(wanted.subList(0, 1), "find the leaders", readiness::admits);
+                startup.await(wanted, "reach every cell", readiness::admits);
                 TimeUnit.NANOSECONDS.sleep(toldNanos - System.nanoTime());
             }
             startup.succeed();

@@ -2,13 +2,16 @@ package dev.tollgate.testbed.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.testbed.wan.WanConfig;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param id marks this cluster's processes
  * @param latest the founding charter, with the sites and links that have been added since
  * @param basePort {@link #NO_PORT} until a range has been picked
+ * @param firstPorts by node, once nodes have been added to a running cluster. Otherwise ports follow the members' order.
  */
 record Plan(
         String id,
@@ -28,11 +32,15 @@ record Plan(
         double scale,
         boolean wan,
         int basePort,
-        @Nullable Exposure exposure) {
+        @Nullable Exposure exposure,
+        AddedCells added,
+        Map<String, Integer> firstPorts) {
     static final int NO_PORT = 0;
     private static final int MAX_AGENTS = 16;
 
     Plan {
+        added = requireNonNullElse(added, AddedCells.NONE);
+        firstPorts = requireNonNullElse(firstPorts, Map.of());
         if (agents < 1 || agents > MAX_AGENTS) {
             throw new InvalidInputException("agents", "is " + agents + ". Give 1 to " + MAX_AGENTS + ".");
         }
@@ -54,7 +62,9 @@ record Plan(
                         WanConfig.DEFAULT_BULK_SCALE,
                         true,
                         NO_PORT,
-                        null)
+                        null,
+                        AddedCells.NONE,
+                        Map.of())
                 .with(options);
     }
 
@@ -78,18 +88,47 @@ record Plan(
                 requireNonNullElse(options.scale(), scale),
                 requireNonNullElse(options.wan(), wan),
                 requireNonNullElse(options.basePort(), basePort),
-                options.exposure() == null ? exposure : options.exposure());
+                options.exposure() == null ? exposure : options.exposure(),
+                added,
+                firstPorts);
     }
 
     Plan extend(Topology edited) {
-        ClusterConfig amended = latest.amend(edited);
-        return amended.topology().equals(latest.topology())
-                ? this
-                : new Plan(id, founding, amended, agents, workers, scale, wan, basePort, exposure);
+        return new Plan(
+                id,
+                founding,
+                added.amend(latest, edited),
+                agents,
+                workers,
+                scale,
+                wan,
+                basePort,
+                exposure,
+                added,
+                firstPorts);
+    }
+
+    Plan joining(TopologyView answer) {
+        return new Plan(
+                id,
+                founding,
+                answer.charter(),
+                agents,
+                workers,
+                scale,
+                wan,
+                basePort,
+                exposure,
+                added.joining(latest, answer),
+                firstPorts);
+    }
+
+    Plan pinning(Map<String, Integer> ports) {
+        return new Plan(id, founding, latest, agents, workers, scale, wan, basePort, exposure, added, ports);
     }
 
     Plan at(int port) {
-        return new Plan(id, founding, latest, agents, workers, scale, wan, port, exposure);
+        return new Plan(id, founding, latest, agents, workers, scale, wan, port, exposure, added, firstPorts);
     }
 
     List<Member> members() {

@@ -13,9 +13,12 @@ import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Writes a cluster's files. They are written anew on every {@code up}, so a stopped cluster's folder can be moved. */
@@ -39,9 +42,9 @@ final class Setup {
     }
 
     /** Running nodes keep their ports and read their new peers. The emulator is stopped, to start with the new links. */
-    static void extend(ClusterFolder folder, Topology edited) throws IOException, InterruptedException {
+    static void extend(ClusterFolder folder, UnaryOperator<Plan> change) throws IOException, InterruptedException {
         Plan before = readPlan(folder);
-        Plan plan = before.extend(edited);
+        Plan plan = change.apply(before);
         if (!plan.equals(before)) {
             Setup setup = new Setup(folder);
             folder.locked(() -> {
@@ -49,7 +52,7 @@ final class Setup {
                         .kill(setup.listed().stream()
                                 .filter(node -> node.role().equals(WAN))
                                 .toList());
-                return setup.writeFiles(plan);
+                return setup.writeFiles(setup.keepingPorts(before, plan));
             });
         }
     }
@@ -73,7 +76,7 @@ final class Setup {
         Plan before = readPlan(folder);
         Plan plan = before.with(options);
         if (listed().stream().noneMatch(new Processes(folder, plan.id())::running)) {
-            return writeFiles(withFreePorts(plan, options));
+            return writeFiles(withFreePorts(plan.pinning(Map.of()), options));
         }
         if (!plan.equals(before)) {
             throw new InvalidInputException(
@@ -81,6 +84,22 @@ final class Setup {
                     "--wan, --agents, --workers, --scale and --base-port cannot change while nodes run. First run: tollgate down");
         }
         return plan;
+    }
+
+    /** New nodes get the next ports that are free. Another program may have taken those right after the cluster's. */
+    private Plan keepingPorts(Plan before, Plan after) {
+        Map<String, Integer> ports = new LinkedHashMap<>(wiring(before).firstPorts());
+        int next = Math.max(before.basePort() + wiring(after).portCount(), Collections.max(ports.values()) + 3);
+        for (Member member : after.members()) {
+            if (!ports.containsKey(member.name())) {
+                while (Ports.firstTaken(next, Wiring.portsOf(member)).isPresent()) {
+                    next++;
+                }
+                ports.put(member.name(), next);
+                next += Wiring.portsOf(member);
+            }
+        }
+        return after.pinning(ports);
     }
 
     private Plan withFreePorts(Plan plan, Options options) throws IOException {

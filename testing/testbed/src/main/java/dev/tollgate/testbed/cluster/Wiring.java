@@ -26,6 +26,7 @@ final class Wiring {
     private final boolean manyHosts;
     private final Map<Member, Listen> listens = new LinkedHashMap<>();
     private final Map<Crossing, Gate> gates = new LinkedHashMap<>();
+    private final Map<String, Integer> firstPorts = new LinkedHashMap<>();
     private final List<NodeConfig> nodes = new ArrayList<>();
     private final String wanControl;
     private int portCount;
@@ -38,13 +39,17 @@ final class Wiring {
         this.manyHosts = manyHosts;
         wanControl = nextAddress();
         for (Member member : plan.members()) {
+            int port = plan.firstPorts().getOrDefault(member.name(), plan.basePort() + portCount);
+            portCount += portsOf(member);
+            firstPorts.put(member.name(), port);
+            String third = Ports.HOST + ":" + (port + 2);
             listens.put(
                     member,
                     new Listen(
-                            nextAddress(),
-                            nextAddress(),
-                            member.replica() ? nextAddress() : null,
-                            member.carriesData() ? nextAddress() : null));
+                            Ports.HOST + ":" + port,
+                            Ports.HOST + ":" + (port + 1),
+                            member.replica() ? third : null,
+                            member.carriesData() ? third : null));
         }
         listens.forEach((member, listen) -> nodes.add(configure(member, listen, folder)));
     }
@@ -56,6 +61,14 @@ final class Wiring {
 
     WanConfig wan() {
         return new WanConfig(wanControl, estate.topology(), plan.scale(), List.copyOf(gates.values()));
+    }
+
+    static int portsOf(Member member) {
+        return member.replica() || member.carriesData() ? 3 : 2;
+    }
+
+    Map<String, Integer> firstPorts() {
+        return firstPorts;
     }
 
     int portCount() {
@@ -70,7 +83,7 @@ final class Wiring {
                 member.replicaOf(),
                 member.replica() ? folder.data(member.name()).toString() : null,
                 listen,
-                plan.founding(),
+                plan.added().foundingOf(member, plan.founding()),
                 listens.keySet().stream()
                         .filter(other -> talks(member, other))
                         .map(other -> peer(member, other))

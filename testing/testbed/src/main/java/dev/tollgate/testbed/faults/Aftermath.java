@@ -79,7 +79,13 @@ final class Aftermath {
         int left = untilEach(resources, resource -> {
             Cell taker = cells.get(takerOf.apply(cells.indexOf(ownerOf(resource))));
             return stage.crowd
-                    .reserve(stage.claim(resource, 1, taker.sites().get(0)).withMaxWaitS(10))
+                    .reserve(stage.claim(
+                                    resource,
+                                    1,
+                                    stage.estate
+                                            .suffixOf(stage.estate.cellIndex(taker.name()))
+                                            .substring(1))
+                            .withMaxWaitS(10))
                     .thenCompose(Aftermath::admittedAndEnded);
         });
         stage.verdict.require(

@@ -109,7 +109,7 @@ final class Contention {
         Poll.until(Stage.EVENTUALLY, () -> allReleased(stage, lost));
     }
 
-    private static boolean allReleased(Stage stage, Cell cell) {
+    static boolean allReleased(Stage stage, Cell cell) {
         List<Event> history = new ArrayList<>();
         try {
             boolean more = true;

@@ -40,6 +40,14 @@ final class Disks {
         }
     }
 
+    /** Puts the backup in place, and keeps what was there as the backup. */
+    void swapWithBackup(Node replica) throws IOException {
+        Path data = Path.of(replica.dataDir());
+        Path aside = Files.move(data, backup(replica).resolveSibling("aside"));
+        Files.move(backup(replica), data);
+        Files.move(aside, backup(replica));
+    }
+
     void damage(Node replica, Damage damage) throws IOException {
         Path data = Path.of(replica.dataDir());
         switch (damage) {

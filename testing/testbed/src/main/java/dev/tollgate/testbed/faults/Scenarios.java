@@ -41,6 +41,9 @@ public final class Scenarios {
                     "a lent site shrinks, its owner dies, and the borrower elects a leader",
                     LostLoans::loweredCapacity),
             new Scenario("fence", "a cell dies with loans, and is fenced", Contention::fence),
+            new Scenario("gone-back", "every node is killed, and one cell starts on old disks", Successions::goneBack),
+            new Scenario("rebuilt", "a region is destroyed, and rebuilt under a new cell", Successions::rebuilt),
+            new Scenario("added", "a region is added, and sites move between cells", Successions::added),
             new Scenario(
                     "grab",
                     "a cell at each site, all wanting five times one cheap link",

@@ -15,6 +15,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.RoundTrips;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Poll;
 import java.io.IOException;
@@ -36,7 +37,6 @@ final class Stage {
     private static final double DURATION_S = 8;
 
     final LocalCluster cluster;
-    final Estate estate;
     final Crowd crowd;
     final TollgateClient operator;
     final Verdict verdict;
@@ -44,7 +44,10 @@ final class Stage {
     final Disks disks;
     final Saboteur saboteur;
 
-    private final List<Node> nodes;
+    /** As founded, until a script {@linkplain #takeUp takes up} a later version. */
+    Estate estate;
+
+    private List<Node> nodes;
     private final long startUs = ClientClock.micros();
     private final AtomicLong ids = new AtomicLong();
 
@@ -61,6 +64,17 @@ final class Stage {
                 cluster,
                 disks,
                 line -> verdict.note("%5.1f s  %s".formatted((ClientClock.micros() - startUs) / 1e6, line)));
+    }
+
+    /** Starts the cell that the answer adds, and from now on goes by that version. */
+    void takeUp(TopologyView answer) throws IOException, InterruptedException {
+        estate = new Estate(answer.charter());
+        cluster.join(answer);
+        cluster.start(line -> {});
+        nodes = cluster.nodes().serving().stream()
+                .filter(node ->
+                        !(node.role().equals("replica") && answer.fencedCells().contains(node.cell())))
+                .toList();
     }
 
     void pass(double seconds) throws InterruptedException {
@@ -157,6 +171,7 @@ final class Stage {
 
     List<Resource> resources() {
         return IntStream.range(0, estate.resourceCount())
+                .filter(estate::isOpen)
                 .mapToObj(estate::resource)
                 .toList();
     }
