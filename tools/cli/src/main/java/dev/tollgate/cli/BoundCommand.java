@@ -10,6 +10,7 @@ import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,15 +33,24 @@ final class BoundCommand implements Callable<Integer> {
     @Option(
             names = "--rounds",
             paramLabel = "N",
-            description = "More rounds give a tighter bound. It is valid after any number.")
-    int rounds = Hindsight.DEFAULT_ROUNDS;
+            description =
+                    "More rounds give a tighter bound. It is valid after any number. The default is 75, or 300 for a short trace.")
+    @Nullable
+    Integer rounds;
+
+    @Option(
+            names = "--slot-s",
+            paramLabel = "S",
+            description =
+                    "The length of a slot of time. Shorter ones give a tighter bound. By default it suits the trace.")
+    double slotS;
 
     @Option(names = "--json", description = "Prints JSON.")
     boolean json;
 
     @Override
     public Integer call() throws IOException {
-        Hindsight hindsight = new Hindsight(rounds, delayS);
+        Hindsight hindsight = new Hindsight(rounds, delayS, slotS);
         Estate estate = Estate.of(Documents.read(topology, Topology.class));
         Bound bound = hindsight.bound(estate, TraceReader.readAll(trace), BoundCommand::showProgress);
         if (json) {
@@ -53,7 +63,8 @@ final class BoundCommand implements Callable<Integer> {
 
     static void showProgress(int round, int rounds, double refusedPercent) {
         if (10L * round / rounds > 10L * (round - 1) / rounds) {
-            System.err.printf("Bound, round %d of %d: at least %.3f%% refused%n", round, rounds, refusedPercent);
+            String proved = refusedPercent > 0 ? ": at least %.3f%% refused".formatted(refusedPercent) : "";
+            System.err.printf("Bound, round %d of %d%s%n", round, rounds, proved);
         }
     }
 

@@ -9,19 +9,30 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Lagrangian bound with a price for each resource and slot of time. Any prices give a valid bound, so the search for
  * good ones decides only how tight it is. It runs on the common fork-join pool.
  *
+ * @param rounds of the search, or null to go by the trace
  * @param delayS how long past its {@code max_wait_s} a query may be started. With 0, one that does not wait starts on
  *     arrival.
+ * @param slotS how long a slot is, or 0 to go by the trace. Shorter ones give a tighter bound, and take longer.
  */
-public record Hindsight(int rounds, double delayS) {
-    public static final int DEFAULT_ROUNDS = 300;
+public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
+    /** Four times as many tighten a bound by about 2%. */
+    private static final int USUAL_ROUNDS = 75;
 
-    /** Routes times sites times slots, at 20 bytes each. */
-    private static final long MOST_CELLS = 8_000_000;
+    /** A proof takes as long as a round, and only the last ones are of much use. */
+    private static final int ROUNDS_PER_PROOF = 25;
+    /** A trace this small is cheap enough for more rounds, and a proof in each. */
+    private static final int FEW_BIDS = 2000;
+
+    private static final int ROUNDS_FOR_FEW_BIDS = 300;
+
+    /** Figures kept for all the slots together, at about 20 bytes each. */
+    private static final long MOST_CELLS = 10_000_000;
 
     /** Hears of each round, with the best bound so far. */
     @FunctionalInterface
@@ -30,37 +41,44 @@ public record Hindsight(int rounds, double delayS) {
     }
 
     public Hindsight {
-        if (rounds < 0) {
+        if (rounds != null && rounds < 0) {
             throw new InvalidInputException("rounds", "is " + rounds + ". Give 0 or more.");
         }
         if (!(delayS >= 0 && delayS <= 3600)) {
             throw new InvalidInputException("delay_s", "is " + delayS + ". Give a number from 0 to 3600.");
         }
+        if (!(slotS >= 0 && slotS <= 86_400)) {
+            throw new InvalidInputException("slot_s", "is " + slotS + ". Give a number from 0 to 86400.");
+        }
     }
 
     public Hindsight() {
-        this(DEFAULT_ROUNDS, 0);
+        this(null, 0, 0);
     }
 
     public Bound bound(Estate estate, List<TraceLine> trace, Progress progress) {
         Bids maker = new Bids(estate, delayS);
         Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);
-        long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount();
-        Slots slots = Slots.covering(trace, delayS, (int) (MOST_CELLS / cellsPerSlot));
+        long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();
+        Slots slots = Slots.covering(trace, delayS, slotS, (int) (MOST_CELLS / cellsPerSlot));
         Market market = new Market(estate, slots, bids, maker.routes());
         double offered = Arrays.stream(bids).mapToDouble(Bid::value).sum();
 
+        int last = rounds != null ? rounds : bids.length <= FEW_BIDS ? ROUNDS_FOR_FEW_BIDS : USUAL_ROUNDS;
         double[] worth = new double[estate.resourceCount()];
-        double mostValue = market.at(new double[slots.count()][worth.length]).mostValue();
-        PriceSearch search = new PriceSearch(slots.count(), worth.length, offered, rounds);
-        for (int round = 1; round <= rounds; round++) {
-            Market.Outcome outcome = market.at(search.prices());
-            if (outcome.mostValue() < mostValue) {
-                mostValue = outcome.mostValue();
-                Arrays.setAll(worth, resource -> sumOverSlots(search.prices(), resource));
+        double mostValue = market.mostValue(new double[slots.count()][worth.length]);
+        PriceSearch search = new PriceSearch(estate, slots.count(), offered, last);
+        for (int round = 1; round <= last; round++) {
+            market.trade(search.prices(), search.blur());
+            search.step(market.fills());
+            if (round % ROUNDS_PER_PROOF == 0 || round == last || bids.length <= FEW_BIDS) {
+                double proved = market.mostValue(search.prices());
+                if (proved < mostValue) {
+                    mostValue = proved;
+                    Arrays.setAll(worth, resource -> sumOverSlots(search.prices(), resource));
+                }
             }
-            search.step(outcome.fills());
-            progress.reached(round, rounds, refusedPercent(offered, mostValue));
+            progress.reached(round, last, refusedPercent(offered, mostValue));
         }
         return new Bound(
                 bids.length,

@@ -1,67 +1,61 @@
 package dev.tollgate.analysis.bound;
 
 import dev.tollgate.analysis.bound.Slots.Span;
-import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A price for each site and slot, and the demand that it draws. A span of any length takes the same time to handle. */
 final class Meter {
+    private static final double PARTS_PER_UNIT = 64;
+
     private final int sites;
-    /** Row t is the sum of the prices of the slots before t. */
-    private final double[][] priceSums;
-    /** Row t is how the demand changes at slot t, until {@link #sumDemand} makes it the demand itself. */
-    private final double[][] demand;
+    /** Row t is the sum of the prices of the slots before t. Rows lie end to end, each with a place for every site. */
+    private final double[] priceSums;
+    /** Row t is how the demand changes at slot t. Whole numbers add up alike in whatever order threads add them. */
+    private final AtomicLongArray demandChanges;
 
     Meter(int slots, int sites) {
         this.sites = sites;
-        priceSums = new double[slots + 1][sites];
-        demand = new double[slots + 1][sites];
+        priceSums = new double[(slots + 1) * sites];
+        demandChanges = new AtomicLongArray((slots + 1) * sites);
     }
 
     /** Slots must be priced in order. */
     void setPrices(int slot, double[] prices) {
-        for (int site = 0; site < sites; site++) {
-            priceSums[slot + 1][site] = priceSums[slot][site] + prices[site];
+        for (int site = 0, at = slot * sites; site < sites; site++, at++) {
+            priceSums[at + sites] = priceSums[at] + prices[site];
         }
     }
 
     /** What one unit costs at each site over the span. */
     void read(Span span, double[] costs) {
-        double[] beforeFirst = priceSums[span.first()];
-        double[] afterFirst = priceSums[span.first() + 1];
-        double[] beforeLast = priceSums[span.last()];
-        double[] afterLast = priceSums[span.last() + 1];
         double intoFirst = span.intoFirst();
         double intoLast = span.intoLast();
-        for (int site = 0; site < sites; site++) {
-            costs[site] = (beforeLast[site] - beforeFirst[site])
-                    + intoLast * (afterLast[site] - beforeLast[site])
-                    - intoFirst * (afterFirst[site] - beforeFirst[site]);
+        for (int site = 0, first = span.first() * sites, last = span.last() * sites; site < sites; site++) {
+            double beforeFirst = priceSums[first + site];
+            double beforeLast = priceSums[last + site];
+            costs[site] = (beforeLast - beforeFirst)
+                    + intoLast * (priceSums[last + sites + site] - beforeLast)
+                    - intoFirst * (priceSums[first + sites + site] - beforeFirst);
         }
     }
 
-    void clearDemand() {
-        for (double[] row : demand) {
-            Arrays.fill(row, 0);
-        }
-    }
-
+    /** A negative amount takes an earlier one back. Threads may call it side by side. */
     void hold(Span span, int site, double amount) {
-        demand[span.first()][site] += amount * (1 - span.intoFirst());
-        demand[span.first() + 1][site] += amount * span.intoFirst();
-        demand[span.last()][site] -= amount * (1 - span.intoLast());
-        demand[span.last() + 1][site] -= amount * span.intoLast();
+        long parts = (long) (amount * PARTS_PER_UNIT);
+        change(span.first() * sites + site, parts, span.intoFirst());
+        change(span.last() * sites + site, -parts, span.intoLast());
     }
 
-    void sumDemand() {
-        for (int slot = 1; slot < demand.length; slot++) {
-            for (int site = 0; site < sites; site++) {
-                demand[slot][site] += demand[slot - 1][site];
-            }
+    private void change(int at, long parts, double intoSlot) {
+        long later = (long) ((double) parts * intoSlot);
+        demandChanges.getAndAdd(at, parts - later);
+        demandChanges.getAndAdd(at + sites, later);
+    }
+
+    /** Turns the mean demand over the slot before, by site, into that over this one. */
+    void stepDemand(int slot, double[] demand) {
+        for (int site = 0; site < sites; site++) {
+            demand[site] += (double) demandChanges.getPlain(slot * sites + site) / PARTS_PER_UNIT;
         }
-    }
-
-    /** The mean over the slot, by site. */
-    double[] demand(int slot) {
-        return demand[slot];
     }
 }

@@ -23,11 +23,18 @@ final class Routes {
 
     private final int[][] neighbors;
     private final int[] siteNearerRoot;
-    /** By slot and site: the first link on the way back to the root. */
-    private final int[][] linkTowardRoot;
+    private final int[] siteFartherOut;
+    /** By slot: the links of its routes, each after the one that leads to it from the root. */
+    private final int[][] trees;
 
     private final int[] unreachable;
     private final Meter meter;
+
+    // The working memory of a search.
+    private final double[] distances;
+    private final int[] reachedBy;
+    private final int[] ring;
+    private final boolean[] marked;
 
     Routes(Estate estate, Key key, int slots) {
         root = key.root();
@@ -35,6 +42,7 @@ final class Routes {
         links = new int[sites][0];
         neighbors = new int[sites][0];
         siteNearerRoot = new int[estate.resourceCount()];
+        siteFartherOut = new int[estate.resourceCount()];
         boolean[] allowed = Sites.mask(estate, key.allowedSites());
         for (int index = 0; index < estate.resourceCount(); index++) {
             Resource link = estate.resource(index);
@@ -45,24 +53,28 @@ final class Routes {
                 join(key.fromRoot() ? link.from() : link.to(), key.fromRoot() ? link.to() : link.from(), index);
             }
         }
-        linkTowardRoot = new int[slots][sites];
         meter = new Meter(slots, sites);
-        double[] distances = new double[sites];
-        search(new double[estate.resourceCount()], distances, new int[sites]);
+        distances = new double[sites];
+        reachedBy = new int[sites];
+        ring = new int[sites + 1];
+        marked = new boolean[sites];
+        search(new double[estate.resourceCount()]);
         unreachable = IntStream.range(0, sites)
                 .filter(site -> !allowed[root] || Double.isInfinite(distances[site]))
                 .toArray();
+        trees = new int[slots][Math.max(0, sites - 1 - unreachable.length)];
     }
 
     /** Prices are by slot and resource, for one kbit/s. */
     void price(double[][] prices) {
-        double[] distances = new double[sites];
+        double[] costs = new double[sites];
         for (int slot = 0; slot < prices.length; slot++) {
-            search(prices[slot], distances, linkTowardRoot[slot]);
-            for (int site : unreachable) {
-                distances[site] = 0;
+            search(prices[slot]);
+            listLinks(trees[slot]);
+            for (int link : trees[slot]) {
+                costs[siteFartherOut[link]] = costs[siteNearerRoot[link]] + prices[slot][link];
             }
-            meter.setPrices(slot, distances);
+            meter.setPrices(slot, costs);
         }
     }
 
@@ -78,14 +90,17 @@ final class Routes {
         return meter;
     }
 
-    /** Adds the slot's demand to the links that carry it. */
-    void load(int slot, double[] loads) {
-        double[] demand = meter.demand(slot);
-        for (int end = 0; end < sites; end++) {
-            for (int site = end; demand[end] > 0 && site != root; ) {
-                int link = linkTowardRoot[slot][site];
-                loads[link] += demand[end];
-                site = siteNearerRoot[link];
+    /** Adds the demand to the links that carry it, by slot. */
+    void load(double[][] loads) {
+        double[] demand = new double[sites];
+        double[] through = new double[sites];
+        for (int slot = 0; slot < trees.length; slot++) {
+            meter.stepDemand(slot, demand);
+            System.arraycopy(demand, 0, through, 0, sites);
+            for (int index = trees[slot].length - 1; index >= 0; index--) {
+                int link = trees[slot][index];
+                loads[slot][link] += through[siteFartherOut[link]];
+                through[siteNearerRoot[link]] += through[siteFartherOut[link]];
             }
         }
     }
@@ -97,26 +112,42 @@ final class Routes {
         links[near][count] = link;
         neighbors[near][count] = far;
         siteNearerRoot[link] = near;
+        siteFartherOut[link] = far;
+    }
+
+    /** Lists the links that the last search chose, each after the one that leads to it. */
+    private void listLinks(int[] tree) {
+        int listed = 0;
+        for (int end = 0; end < sites; end++) {
+            int depth = 0;
+            for (int site = end; site != root && !marked[site] && Double.isFinite(distances[site]); ) {
+                marked[site] = true;
+                ring[depth++] = reachedBy[site];
+                site = siteNearerRoot[reachedBy[site]];
+            }
+            while (depth > 0) {
+                tree[listed++] = ring[--depth];
+            }
+        }
+        Arrays.fill(marked, false);
     }
 
     /** Bellman-Ford with a queue, which prefers few hops among routes of one price. */
-    private void search(double[] prices, double[] distances, int[] reachedBy) {
+    private void search(double[] prices) {
         Arrays.fill(distances, Double.POSITIVE_INFINITY);
         distances[root] = 0;
-        int[] ring = new int[sites + 1];
-        boolean[] queued = new boolean[sites];
         ring[0] = root;
         for (int head = 0, tail = 1; head != tail; head = head == sites ? 0 : head + 1) {
             int near = ring[head];
-            queued[near] = false;
+            marked[near] = false;
             for (int i = 0; i < links[near].length; i++) {
                 int far = neighbors[near][i];
                 double distance = distances[near] + prices[links[near][i]];
                 if (distance < distances[far]) {
                     distances[far] = distance;
                     reachedBy[far] = links[near][i];
-                    if (!queued[far]) {
-                        queued[far] = true;
+                    if (!marked[far]) {
+                        marked[far] = true;
                         ring[tail] = far;
                         tail = tail == sites ? 0 : tail + 1;
                     }

@@ -2,14 +2,19 @@ package dev.tollgate.analysis.bound;
 
 import dev.tollgate.analysis.bound.Slots.Span;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a bid's cheapest start and placement at the present prices, whatever the others do. One thread uses it. */
 final class Shopper {
     /** The choices are, for each work in turn, its site and then the routes of each of its reads. */
-    record Purchase(double cost, Span span, int[] choices) {}
+    record Purchase(double cost, double start, int[] choices) {}
+
+    private static final double[] BIASES =
+            new SplittableRandom(0).doubles(4096, -1, 1).toArray();
 
     private final Slots slots;
+    private final double blur;
     private final Meter compute;
     private final Routes[] routes;
     private final double[] computeCosts;
@@ -20,8 +25,12 @@ final class Shopper {
     private double[][] readCosts = new double[0][];
 
     private int[][] readRoutes = new int[0][];
+    /** Where the present bid's biases begin. A bid has the same ones in every round. */
+    private int firstBias;
 
-    Shopper(Slots slots, Meter compute, Routes[] routes, int sites) {
+    /** @param blur by what share each bid misjudges each site's cost at most. With 0 it finds the cheapest. */
+    Shopper(Slots slots, Meter compute, Routes[] routes, int sites, double blur) {
+        this.blur = blur;
         this.slots = slots;
         this.compute = compute;
         this.routes = routes;
@@ -36,11 +45,12 @@ final class Shopper {
      * into another slot, so only those starts and the two extremes need trying.
      */
     @Nullable
-    Purchase cheapest(Bid bid) {
+    Purchase cheapest(Bid bid, int number) {
+        firstBias = Math.floorMod(31 * number, BIASES.length);
         double earliest = slots.position(bid.atS());
         double latest = slots.position(bid.atS() + bid.waitS());
         double length = bid.runsS() / slots.lengthS();
-        Purchase best = place(bid, slots.span(earliest, length));
+        Purchase best = place(bid, earliest, length);
         if (latest > earliest) {
             best = cheaper(best, bid, latest, length);
             for (double start = Math.ceil(earliest); start < latest; start++) {
@@ -57,27 +67,24 @@ final class Shopper {
         if (best.cost() <= 0) {
             return best;
         }
-        Purchase other = place(bid, slots.span(start, length));
+        Purchase other = place(bid, start, length);
         return other.cost() < best.cost() ? other : best;
     }
 
-    private Purchase place(Bid bid, Span span) {
+    private Purchase place(Bid bid, double start, double length) {
+        Span span = slots.span(start, length);
         compute.read(span, computeCosts);
         if (bid.resultRoutes() >= 0) {
             routes[bid.resultRoutes()].read(span, resultCosts);
         }
-        int count = 0;
-        for (Bid.Work work : bid.works()) {
-            count += 1 + work.reads().length;
-        }
-        int[] choices = new int[count];
+        int[] choices = new int[bid.choices()];
         double cost = 0;
         int next = 0;
         for (Bid.Work work : bid.works()) {
             total(work, span);
             int site = cheapestOf(work.sites());
             if (site < 0) {
-                return new Purchase(Double.POSITIVE_INFINITY, span, choices);
+                return new Purchase(Double.POSITIVE_INFINITY, start, choices);
             }
             cost += totals[site];
             choices[next++] = site;
@@ -86,15 +93,16 @@ final class Shopper {
                 choices[next++] = copies.length == 1 ? copies[0] : readRoutes[read][site];
             }
         }
-        return new Purchase(cost, span, choices);
+        return new Purchase(cost, start, choices);
     }
 
     private int cheapestOf(int[] sites) {
         int best = -1;
         double least = Double.POSITIVE_INFINITY;
         for (int site : sites) {
-            if (totals[site] < least) {
-                least = totals[site];
+            double seen = totals[site] * (1 + blur * BIASES[(firstBias + site) % BIASES.length]);
+            if (seen < least) {
+                least = seen;
                 best = site;
             }
         }

@@ -7,14 +7,14 @@ import java.util.List;
 record Slots(double startS, double lengthS, int count) {
     private static final int PER_MEDIAN_RUN = 4;
     private static final int PER_MEAN_WAIT = 2;
-    private static final int QUERIES_PER_SLOT = 100;
+    private static final int QUERIES_PER_SLOT = 8;
     private static final int ALWAYS_AFFORDABLE = 256;
 
     /** A stretch of time, by the slot of each end and how much of that slot lies before the end. */
     record Span(int first, double intoFirst, int last, double intoLast) {}
 
     /** Covers every moment at which a query may start. Later, use can only fall, so there is nothing to price. */
-    static Slots covering(List<TraceLine> trace, double delayS, int mostSlots) {
+    static Slots covering(List<TraceLine> trace, double delayS, double askedS, int mostSlots) {
         double startS = trace.stream().mapToDouble(TraceLine::atS).min().orElse(0);
         double lastStartS = trace.stream()
                 .mapToDouble(line -> line.atS() + line.query().maxWaitS() + delayS)
@@ -30,9 +30,11 @@ record Slots(double startS, double lengthS, int count) {
                 .mapToDouble(line -> line.query().maxWaitS())
                 .average()
                 .orElse(0);
-        int most = Math.min(mostSlots, Math.max(ALWAYS_AFFORDABLE, trace.size() / QUERIES_PER_SLOT));
-        double wantedS = Math.max(Math.max(medianRunS / PER_MEDIAN_RUN, meanWaitS / PER_MEAN_WAIT), 1e-3);
-        double lengthS = Math.max(wantedS, (lastStartS - startS) / Math.max(1, most));
+        double spanS = lastStartS - startS;
+        double wantedS = Math.max(
+                Math.max(medianRunS / PER_MEDIAN_RUN, meanWaitS / PER_MEAN_WAIT),
+                spanS / Math.max(ALWAYS_AFFORDABLE, trace.size() / QUERIES_PER_SLOT));
+        double lengthS = Math.max(askedS > 0 ? askedS : wantedS, Math.max(1e-3, spanS / Math.max(1, mostSlots)));
         return new Slots(startS, lengthS, (int) ((lastStartS - startS) / lengthS) + 2);
     }
 

@@ -53,11 +53,26 @@ class HindsightTest {
         Query whole = Query.of("q", 4, List.of(Input.of(List.of("a"), 0, 10)));
         List<TraceLine> clash = List.of(new TraceLine(0, 4, whole), new TraceLine(0, 4, whole));
         assertThat(bound(one, clash).refusedPercent()).isCloseTo(50, within(0.5));
-        assertThat(new Hindsight(300, 4).bound(one, clash, (a, b, c) -> {}).refusedPercent())
+        assertThat(new Hindsight(300, 4, 0).bound(one, clash, (a, b, c) -> {}).refusedPercent())
                 .isZero();
         assertThat(bound(one, List.of(clash.get(0), new TraceLine(0, 4, whole.withMaxWaitS(4))))
                         .refusedPercent())
                 .isZero();
+    }
+
+    /** Of each burst only one query fits, and a coarse slot would let several take turns. */
+    @Test
+    void shortQueriesGetSlotsFineEnoughToSeeThemClash() {
+        Estate one = Estate.of(new Topology(List.of(site("a", 10)), List.of()));
+        Query whole = Query.of("q", 4, List.of(Input.of(List.of("a"), 0, 10)));
+        List<TraceLine> trace = IntStream.range(0, 8000)
+                .mapToObj(i -> new TraceLine(200 * Math.floor(i / 32.0), 50, whole))
+                .toList();
+        assertThat(bound(one, trace).refusedPercent()).isBetween(94.0, 100 * 31 / 32.0 + 1e-6);
+        assertThat(new Hindsight(null, 0, 400)
+                        .bound(one, trace, (a, b, c) -> {})
+                        .refusedPercent())
+                .isLessThan(90);
     }
 
     @Test
