@@ -14,7 +14,7 @@ the floor's term and casts no vote in it, votes as if its log reached the floor,
 
 ## What the checker found
 
-The model is `models/restart/restart.pml`, and `models/check --full restart` repeats every run. Candidates keep their
+The model is `testing/spin/restart/restart.pml`, and `testing/spin/check --full restart` repeats every run. Candidates keep their
 votes and leaders their acknowledgements when the giver loses its disk, which is where the proposal was weak.
 
 | variant | result | why |
@@ -48,6 +48,43 @@ With five replicas and one dead, a restarted one stays out until the dead one is
 be safe if votes and acknowledgements named the process that gave them, and candidates dropped those of replicas known
 to have restarted. That needs new fields in Ratis's messages, and I did not build it. The way out is cheap: start the
 dead replica anywhere, on an empty folder.
+
+## Rejoining while one of five is down
+
+Five replicas by default made that cost too high: with a site down, the first restart left a bare majority, and the second stopped the cell.
+
+| option | verdict |
+| --- | --- |
+| Votes and acknowledgements name their process | Ratis counts them, so it would have to change. |
+| Those who are asked shun the one who was not | They must remember it through their own restarts, which is the first problem again. |
+| Wait out an election timeout | It rests on clocks. |
+| **Wait until three others hold an entry that the leader wrote after this start** | Built. |
+
+A candidate that holds a forgotten vote asked for it before this start, so its log lacks the new entry, and those three refuse it. A leader that counts a forgotten
+acknowledgement has it below the new entry, which the replica must reach. Leaders log five ticks a second, so the wait is short. The model is `testing/spin/restart/rejoin.pml`, with five replicas,
+two terms, two candidates, and both ways to a floor side by side. It was checked before the code ran.
+
+| variant | states | result |
+| --- | --- | --- |
+| one emptied disk | 1.6 million | holds |
+| one old or emptied disk, at a candidate too | 7.9 million | holds |
+| two emptied disks | 40.8 million | holds |
+| three, one after another | 88 million, then out of memory | no fault found, but not shown |
+| the leader's last entry will do | | breaks: two leaders in a term |
+| a follower says where the log ends | | breaks: two leaders in a term |
+| it counts itself among the three | | breaks: a committed entry is lost |
+
+With two down, a restarted third must wait, whatever the rule: the three of them may be the only ones that ever held a record.
+
+Reading the old code for this showed a fault of progress. A replica whose own term was above the leader's refused that leader at the door, so Ratis never told the leader, and the replica stayed
+out until some other election. Now the refusal is Ratis's, which deposes the leader.
+
+## Changing the replicas
+
+Removing voters would let an old disk and some removed replicas form a majority of an old configuration. So a move is not a membership change: the replica keeps its name and starts empty at the new
+site, which the rule already covers, and which works without a majority. The only change of voters is from three to five, by Ratis's joint consensus. The leader begins it once all five files list five, and
+a replica whose file lists fewer than any log names stays out. So whoever restarts asks a superset of every set of voters. The quick way to a floor is used only under a leader whose five voters are settled.
+This is argued and tested, not model-checked. The price is that a cell cannot shrink.
 
 ## Choices in the code
 

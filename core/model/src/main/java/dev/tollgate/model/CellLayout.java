@@ -70,7 +70,7 @@ public final class CellLayout {
     }
 
     /** Where the replicas of a new cell stand: at none of the lost sites but its own, and at none that is retired. */
-    static List<String> replicasFor(Topology topology, List<String> sites, Set<String> lost, int replicas) {
+    public static List<String> replicasFor(Topology topology, List<String> sites, Set<String> lost, int replicas) {
         List<Site> usable = topology.sites().stream()
                 .filter(site -> site.state() != Site.State.RETIRED)
                 .filter(site -> sites.contains(site.name()) || !lost.contains(site.name()))

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "configure",
         description = "Writes each real machine's configuration, certificates and tokens. Run it again after adding a"
-                + " site or replacing a host.")
+                + " site or replacing a host, or to move or add replicas.")
 @SuppressWarnings("NullAway.Init")
 final class ConfigureCommand implements Callable<Integer> {
     @Option(names = "--topology", required = true, paramLabel = "FILE", description = "Sites and links.")
@@ -53,7 +53,7 @@ final class ConfigureCommand implements Callable<Integer> {
                 new Kit.Order(
                         Documents.read(topology, Topology.class),
                         Documents.read(hosts, Hosts.class),
-                        new Founding(shape.cells, shape.replicas),
+                        new Founding(shape.cells, shape.replicas, shape.replicaSites()),
                         shape.workers,
                         port,
                         dataDir,

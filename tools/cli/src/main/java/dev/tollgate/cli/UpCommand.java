@@ -77,6 +77,7 @@ final class UpCommand implements Callable<Integer> {
                 scale,
                 wan == null ? null : wan == Switch.ON,
                 basePort,
-                shape.exposure());
+                shape.exposure(),
+                shape.replicaSites());
     }
 }

@@ -2,7 +2,9 @@ package dev.tollgate.deploy;
 
 import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Exposure;
+import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.deploy.layout.ReplicaSites;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
@@ -28,6 +30,7 @@ public record Deployment(
         ClusterConfig founding,
         ClusterConfig latest,
         AddedCells added,
+        ReplicaSites replicaSites,
         Hosts hosts,
         int workers,
         @Nullable Exposure exposure,
@@ -38,6 +41,7 @@ public record Deployment(
     static final String TOKENS_FILE = "tokens.json";
 
     public Deployment {
+        replicaSites = Objects.requireNonNullElse(replicaSites, ReplicaSites.AS_FOUNDED);
         added = Objects.requireNonNullElse(added, AddedCells.NONE);
         if (port < 1 || port > 65_000) {
             throw new InvalidInputException("--port", "is " + port + ". Give 1 to 65000.");
@@ -49,12 +53,23 @@ public record Deployment(
 
     static Deployment found(
             ClusterConfig founding, Hosts hosts, int workers, @Nullable Exposure exposure, int port, String dataDir) {
-        return new Deployment(founding, founding, AddedCells.NONE, hosts, workers, exposure, port, dataDir, List.of())
-                .with(founding.topology(), hosts, workers, exposure);
+        return new Deployment(
+                        founding,
+                        founding,
+                        AddedCells.NONE,
+                        ReplicaSites.AS_FOUNDED,
+                        hosts,
+                        workers,
+                        exposure,
+                        port,
+                        dataDir,
+                        List.of())
+                .with(founding.topology(), Founding.DEFAULT, hosts, workers, exposure);
     }
 
-    Deployment with(Topology topology, Hosts listed, int wanted, @Nullable Exposure exposed) {
+    Deployment with(Topology topology, Founding asked, Hosts listed, int wanted, @Nullable Exposure exposed) {
         ClusterConfig charter = added.amend(latest, topology);
+        ReplicaSites moved = replicaSites.with(asked, charter, added.fencedCells());
         listed.check(new Estate(charter));
         if (exposed != null) {
             exposed.check(charter.topology());
@@ -63,12 +78,20 @@ public record Deployment(
                 founding,
                 charter,
                 added,
+                moved,
                 listed,
                 wanted,
                 exposed,
                 port,
                 dataDir,
-                Seating.of(charter, added, listed, Member.spread(wanted, founding), exposed != null, port, seats));
+                Seating.of(
+                        moved.applyTo(charter),
+                        added,
+                        listed,
+                        Member.spread(wanted, founding),
+                        exposed != null,
+                        port,
+                        seats));
     }
 
     Deployment joining(TopologyView answer) {
@@ -76,6 +99,7 @@ public record Deployment(
                 founding,
                 answer.charter(),
                 added.joining(latest, answer),
+                replicaSites,
                 hosts,
                 workers,
                 exposure,

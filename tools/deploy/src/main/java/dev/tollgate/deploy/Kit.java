@@ -147,6 +147,7 @@ public final class Kit {
         }
         return before.with(
                 order.topology(),
+                order.founding(),
                 order.hosts(),
                 Objects.requireNonNullElse(order.workers(), before.workers()),
                 order.exposure() == null ? before.exposure() : order.exposure());

@@ -38,6 +38,7 @@ class KitTest {
     private final Map<String, List<String>> sites = new HashMap<>(Map.of(
             "a", List.of("a1.test", "a2.test", "a3.test"), "b", List.of("192.0.2.1"), "c", List.of("2001:db8::1")));
     private final Map<String, Map<String, String>> overLink = new HashMap<>();
+    private Founding asked = Founding.DEFAULT;
 
     @Test
     void everyNodeAcceptsItsFiles() throws Exception {
@@ -96,6 +97,44 @@ class KitTest {
         try (var files = Files.walk(out)) {
             assertThat(files).noneMatch(file -> file.toString().endsWith(".found"));
         }
+    }
+
+    @Test
+    void aCellGrowsAndAReplicaMovesWhileTheOtherNodesStay() throws Exception {
+        List.of("d", "e", "f").forEach(site -> sites.put(site, List.of(site + "1.test")));
+        String[] six = {"a", "b", "c", "d", "e", "f"};
+        asked = new Founding(null, null, Map.of("all", List.of("a", "b", "c")));
+        Seat first = write(six).toStart().get(0);
+        NodeConfig founded = config(first);
+
+        asked = new Founding(null, 5, Map.of());
+        Kit.Changes grown = write(six);
+        assertThat(grown.toStart()).extracting(Seat::name).containsExactly("all-replica-4", "all-replica-5");
+        assertThat(grown.toStart()).extracting(Seat::host).containsExactly("d1.test", "e1.test");
+        assertThat(grown.toStop()).isEmpty();
+        assertThat(grown.founders()).isEmpty();
+
+        asked = new Founding(null, null, Map.of("all", List.of("f", "e", "d", "c", "a")));
+        Kit.Changes moved = write(six);
+        assertThat(moved.toStop()).extracting(Seat::name).containsExactly("all-replica-2");
+        assertThat(moved.toStart()).extracting(Seat::host).containsExactly("f1.test");
+        assertThat(config(first).founding()).isEqualTo(founded.founding());
+
+        asked = Founding.DEFAULT;
+        assertThat(write(six).changedHosts()).isEmpty();
+    }
+
+    @Test
+    void aChangeOfReplicasThatCouldLoseRecordsIsRefused() throws Exception {
+        write("a", "b", "c");
+        asked = new Founding(null, null, Map.of("all", List.of("a", "a", "a")));
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContaining("move at most 1 at a time");
+        asked = new Founding(null, null, Map.of("all", List.of("a", "b", "z")));
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContaining("'z'");
+        asked = new Founding(null, 5, Map.of());
+        write("a", "b", "c");
+        asked = new Founding(null, 3, Map.of());
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContaining("cannot shrink");
     }
 
     @Test
@@ -162,8 +201,7 @@ class KitTest {
         Topology topology = new Topology(
                 all.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
                 all.stream().skip(1).map(name -> new Link("a", name, 1, 0, 10)).toList());
-        return Kit.write(
-                out, new Kit.Order(topology, new Hosts(sites, overLink), Founding.DEFAULT, null, null, null, null));
+        return Kit.write(out, new Kit.Order(topology, new Hosts(sites, overLink), asked, null, null, null, null));
     }
 
     private NodeConfig config(Seat seat) throws IOException {

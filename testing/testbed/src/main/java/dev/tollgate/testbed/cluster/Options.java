@@ -3,6 +3,8 @@ package dev.tollgate.testbed.cluster;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.model.Topology;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param scale one byte of a query's data stands for this many; by default 1,000
  * @param wan whether traffic between sites crosses the emulated WAN, as it does by default
  * @param basePort the first port; by default a free range is picked
+ * @param replicaSites by cell, for those whose replicas are placed by hand
  * @param exposure what the relays serve; by default there are none
  */
 public record Options(
@@ -26,43 +29,44 @@ public record Options(
         @Nullable Double scale,
         @Nullable Boolean wan,
         @Nullable Integer basePort,
-        @Nullable Exposure exposure) {
+        @Nullable Exposure exposure,
+        Map<String, List<String>> replicaSites) {
     /** Starts a folder again as it was. */
-    public static final Options AS_BEFORE = new Options(null, null, null, null, null, null, null, null, null);
+    public static final Options AS_BEFORE = new Options(null, null, null, null, null, null, null, null, null, Map.of());
 
     public static Options of(Topology topology) {
-        return new Options(topology, null, null, null, null, null, null, null, null);
+        return new Options(topology, null, null, null, null, null, null, null, null, Map.of());
     }
 
     Founding founding() {
-        return new Founding(cells, replicas);
+        return new Founding(cells, replicas, replicaSites);
     }
 
     public Options withCells(int count) {
-        return new Options(topology, count, replicas, agents, workers, scale, wan, basePort, exposure);
+        return new Options(topology, count, replicas, agents, workers, scale, wan, basePort, exposure, replicaSites);
     }
 
     public Options withReplicas(int count) {
-        return new Options(topology, cells, count, agents, workers, scale, wan, basePort, exposure);
+        return new Options(topology, cells, count, agents, workers, scale, wan, basePort, exposure, replicaSites);
     }
 
     public Options withAgents(int count) {
-        return new Options(topology, cells, replicas, count, workers, scale, wan, basePort, exposure);
+        return new Options(topology, cells, replicas, count, workers, scale, wan, basePort, exposure, replicaSites);
     }
 
     public Options withWorkers(int count) {
-        return new Options(topology, cells, replicas, agents, count, scale, wan, basePort, exposure);
+        return new Options(topology, cells, replicas, agents, count, scale, wan, basePort, exposure, replicaSites);
     }
 
     public Options withScale(double bytes) {
-        return new Options(topology, cells, replicas, agents, workers, bytes, wan, basePort, exposure);
+        return new Options(topology, cells, replicas, agents, workers, bytes, wan, basePort, exposure, replicaSites);
     }
 
     public Options withWan(boolean on) {
-        return new Options(topology, cells, replicas, agents, workers, scale, on, basePort, exposure);
+        return new Options(topology, cells, replicas, agents, workers, scale, on, basePort, exposure, replicaSites);
     }
 
     public Options withExposure(Exposure folders) {
-        return new Options(topology, cells, replicas, agents, workers, scale, wan, basePort, folders);
+        return new Options(topology, cells, replicas, agents, workers, scale, wan, basePort, folders, replicaSites);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.deploy.layout.ReplicaSites;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
@@ -34,12 +35,14 @@ record Plan(
         int basePort,
         @Nullable Exposure exposure,
         AddedCells added,
-        Map<String, Integer> firstPorts) {
+        Map<String, Integer> firstPorts,
+        ReplicaSites replicaSites) {
     static final int NO_PORT = 0;
     private static final int MAX_AGENTS = 16;
 
     Plan {
         added = requireNonNullElse(added, AddedCells.NONE);
+        replicaSites = requireNonNullElse(replicaSites, ReplicaSites.AS_FOUNDED);
         firstPorts = requireNonNullElse(firstPorts, Map.of());
         if (agents < 1 || agents > MAX_AGENTS) {
             throw new InvalidInputException("agents", "is " + agents + ". Give 1 to " + MAX_AGENTS + ".");
@@ -64,7 +67,8 @@ record Plan(
                         NO_PORT,
                         null,
                         AddedCells.NONE,
-                        Map.of())
+                        Map.of(),
+                        ReplicaSites.AS_FOUNDED)
                 .with(options);
     }
 
@@ -90,7 +94,8 @@ record Plan(
                 requireNonNullElse(options.basePort(), basePort),
                 options.exposure() == null ? exposure : options.exposure(),
                 added,
-                firstPorts);
+                firstPorts,
+                replicaSites.with(options.founding(), latest, added.fencedCells()));
     }
 
     Plan extend(Topology edited) {
@@ -105,7 +110,8 @@ record Plan(
                 basePort,
                 exposure,
                 added,
-                firstPorts);
+                firstPorts,
+                replicaSites);
     }
 
     Plan joining(TopologyView answer) {
@@ -120,18 +126,27 @@ record Plan(
                 basePort,
                 exposure,
                 added.joining(latest, answer),
-                firstPorts);
+                firstPorts,
+                replicaSites);
+    }
+
+    Plan with(ReplicaSites moved) {
+        return new Plan(
+                id, founding, latest, agents, workers, scale, wan, basePort, exposure, added, firstPorts, moved);
     }
 
     Plan pinning(Map<String, Integer> ports) {
-        return new Plan(id, founding, latest, agents, workers, scale, wan, basePort, exposure, added, ports);
+        return new Plan(
+                id, founding, latest, agents, workers, scale, wan, basePort, exposure, added, ports, replicaSites);
     }
 
     Plan at(int port) {
-        return new Plan(id, founding, latest, agents, workers, scale, wan, port, exposure, added, firstPorts);
+        return new Plan(
+                id, founding, latest, agents, workers, scale, wan, port, exposure, added, firstPorts, replicaSites);
     }
 
     List<Member> members() {
-        return Member.of(latest, site -> agents, Member.spread(workers, founding), exposure != null);
+        return Member.of(
+                replicaSites.applyTo(latest), site -> agents, Member.spread(workers, founding), exposure != null);
     }
 }

@@ -41,19 +41,12 @@ final class Setup {
                 : setup.resume(options));
     }
 
-    /** Running nodes keep their ports and read their new peers. The emulator is stopped, to start with the new links. */
+    /** Running nodes keep their ports and read their new peers. */
     static void extend(ClusterFolder folder, UnaryOperator<Plan> change) throws IOException, InterruptedException {
         Plan before = readPlan(folder);
         Plan plan = change.apply(before);
         if (!plan.equals(before)) {
-            Setup setup = new Setup(folder);
-            folder.locked(() -> {
-                new Processes(folder, plan.id())
-                        .kill(setup.listed().stream()
-                                .filter(node -> node.role().equals(WAN))
-                                .toList());
-                return setup.writeFiles(setup.keepingPorts(before, plan));
-            });
+            folder.locked(() -> new Setup(folder).rewire(before, plan));
         }
     }
 
@@ -72,18 +65,31 @@ final class Setup {
         return Plan.found(topology, options);
     }
 
-    private Plan resume(Options options) throws IOException {
+    private Plan resume(Options options) throws IOException, InterruptedException {
         Plan before = readPlan(folder);
         Plan plan = before.with(options);
         if (listed().stream().noneMatch(new Processes(folder, plan.id())::running)) {
             return writeFiles(withFreePorts(plan.pinning(Map.of()), options));
         }
-        if (!plan.equals(before)) {
+        if (!plan.with(before.replicaSites()).equals(before)) {
             throw new InvalidInputException(
                     "",
                     "--wan, --agents, --workers, --scale and --base-port cannot change while nodes run. First run: tollgate down");
         }
-        return plan;
+        return plan.equals(before) ? plan : rewire(before, plan);
+    }
+
+    /** The emulator is stopped, to start with the new gates, and so is a replica that moves to another site. */
+    private Plan rewire(Plan before, Plan plan) throws IOException, InterruptedException {
+        List<Member> members = plan.members();
+        new Processes(folder, plan.id())
+                .kill(listed().stream()
+                        .filter(node -> node.role().equals(WAN)
+                                || members.stream()
+                                        .anyMatch(one -> one.name().equals(node.name())
+                                                && !one.site().equals(node.site())))
+                        .toList());
+        return writeFiles(keepingPorts(before, plan));
     }
 
     /** New nodes get the next ports that are free. Another program may have taken those right after the cluster's. */

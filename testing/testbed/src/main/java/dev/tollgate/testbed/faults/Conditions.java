@@ -2,6 +2,7 @@ package dev.tollgate.testbed.faults;
 
 import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.cluster.Options;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,6 @@ public record Conditions(
     }
 
     Options options() {
-        return new Options(topology, cells, replicas, null, null, null, true, basePort, null);
+        return new Options(topology, cells, replicas, null, null, null, true, basePort, null, Map.of());
     }
 }
