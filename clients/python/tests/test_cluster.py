@@ -45,6 +45,15 @@ def paused(node: dict[str, Any]) -> Iterator[None]:
         os.kill(node["pid"], signal.SIGCONT)
 
 
+def test_a_new_id_is_fresh_and_has_a_home(client: Client) -> None:
+    first, second = client.new_id("job", "fra"), client.new_id("job", "fra")
+    assert first != second
+    assert first.startswith("job.")
+    assert first.endswith("@fra")
+    with client.reserve({**query(), "id": first}) as reservation:
+        assert reservation.may_run
+
+
 def test_a_block_outlives_lease_s_and_then_completes(client: Client) -> None:
     asked = query(lease_s=3)
     with client.reserve(asked) as reservation:

@@ -106,7 +106,12 @@ public final class TollgateClient implements AutoCloseable {
 
     /** An ID that no query has had: the prefix, a random tag, and the site with a home that answers. */
     public CompletableFuture<String> newId(String prefix, String site) {
-        return homes.suffixOf(site).thenApply(suffix -> prefix + Tags.fresh() + suffix);
+        return idSuffix(site).thenApply(suffix -> prefix + Tags.fresh() + suffix);
+    }
+
+    /** How a new ID of that site should end, for a caller that makes its own keys. */
+    public CompletableFuture<String> idSuffix(String site) {
+        return homes.suffixOf(site);
     }
 
     /** Asks for a decision. The caller renews and ends an admission itself. */

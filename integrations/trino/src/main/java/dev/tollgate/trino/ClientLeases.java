@@ -54,6 +54,11 @@ final class ClientLeases implements Leases {
     }
 
     @Override
+    public CompletableFuture<String> idSuffix(String site) {
+        return client.idSuffix(site);
+    }
+
+    @Override
     public CompletableFuture<Held> reserve(Query query) {
         return client.reserveShared(query).thenApply(Kept::new);
     }

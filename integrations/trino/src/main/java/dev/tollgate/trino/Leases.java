@@ -22,6 +22,9 @@ interface Leases {
     /** They may be a minute old. */
     CompletableFuture<Capacities> capacities();
 
+    /** How a new ID of that site should end, so that a living cell decides it. */
+    CompletableFuture<String> idSuffix(String site);
+
     CompletableFuture<Held> reserve(Query query);
 
     CompletableFuture<Held> resume(String id);

@@ -45,7 +45,7 @@ final class Router {
     private static final Map<String, String> NO_SPOOLING =
             Map.of("X-Trino-Query-Data-Encoding", "none", "x-trino-query-data-encoding", "none");
 
-    private static final Pattern OWN_ID = Pattern.compile("trino-[0-9a-f-]{36}(@[\\w.-]{1,63})?");
+    private static final Pattern OWN_ID = Pattern.compile("trino-[0-9a-f-]{36}(@[\\w.-]{1,63}(:\\d+)?)?");
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     /** The gateway's form of an answer. With errors it has no group, so even a gateway that drops them sends nothing. */
@@ -133,13 +133,15 @@ final class Router {
             // The gateway would send both if they differ in case, and Trino would keep the client's.
             throw new Refusal("The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
-        String id = "trino-" + UUID.randomUUID() + (config.site() == null ? "" : "@" + config.site());
+        String id = "trino-" + UUID.randomUUID();
         Statement statement = Statement.of(request);
         List<String> able = statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites;
         Query query = new Demand(config, catalog.get(), learner).query(id, statement, able);
-        return leases.capacities()
-                .thenCompose(capacities -> gate.enter(capacities.share(query.cores(), able))
-                        .thenCompose(pass -> admit(query, sites, capacities, pass)));
+        String site = config.site();
+        return (site == null ? CompletableFuture.completedFuture("") : leases.idSuffix(site))
+                .thenCompose(suffix -> leases.capacities()
+                        .thenCompose(capacities -> gate.enter(capacities.share(query.cores(), able))
+                                .thenCompose(pass -> admit(query.withId(id + suffix), sites, capacities, pass))));
     }
 
     /** Only the cluster that began a transaction knows it, and nothing tells the router which one that was. */

@@ -95,10 +95,15 @@ final class Bench {
     }
 
     void restart() {
+        restart("");
+    }
+
+    void restart(String moreConfig) {
         leases.renewed.clear();
         gate = new StartGate(List.of("fra", "iad"), () -> nanos);
         watches = Map.of("fra", watch("fra", fra), "iad", watch("iad", iad));
-        router = new Router(parse(CONFIG, RouterConfig.class), () -> CATALOG, leases, new Sizes(null), gate, watches);
+        router = new Router(
+                parse(CONFIG + moreConfig, RouterConfig.class), () -> CATALOG, leases, new Sizes(null), gate, watches);
         pass(1);
     }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits every query at the first site that it allows, unless it is told otherwise. */
 final class FakeLeases implements Leases {
+    /** As when the site's own cell is lost. */
+    String cellSuffix = "";
+
     final List<Query> asked = new ArrayList<>();
     final Map<String, Lease.State> states = new HashMap<>();
     final Map<String, Actual> actuals = new HashMap<>();
@@ -104,5 +107,10 @@ final class FakeLeases implements Leases {
     @Override
     public void cancel(String id) {
         states.replace(id, Lease.State.HELD, Lease.State.CANCELLED);
+    }
+
+    @Override
+    public CompletableFuture<String> idSuffix(String site) {
+        return CompletableFuture.completedFuture("@" + site + cellSuffix);
     }
 }

@@ -62,6 +62,14 @@ class RouterTest {
     }
 
     @Test
+    void aStatementGetsAHomeThatAnswers() {
+        bench.leases.cellSuffix = ":3";
+        bench.restart("site: fra");
+        bench.route(request("Query", "SELECT 1"));
+        assertThat(bench.leases.asked.get(0).id()).endsWith("@fra:3");
+    }
+
+    @Test
     void aStatementWithNoTablesIsAdmittedToo() {
         assertThat(bench.route(request("Query", "SELECT 1")).errors()).isEmpty();
         assertThat(bench.leases.asked.get(0).inputs()).containsExactly(Input.of(List.of("fra", "iad"), 0, 0.1));

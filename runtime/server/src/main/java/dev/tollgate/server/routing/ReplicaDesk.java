@@ -23,6 +23,7 @@ final class ReplicaDesk {
     private final int cell;
     private final LocalReplica replica;
     private final Semaphore pageReads = new Semaphore(MAX_PAGE_READS);
+    private volatile boolean hasServed;
 
     ReplicaDesk(Vertx vertx, String name, int cell, LocalReplica replica) {
         this.vertx = vertx;
@@ -55,9 +56,10 @@ final class ReplicaDesk {
         }
     }
 
-    private Envelope.Commit committed() {
+    /** A cell on old disks elects a leader and refuses everything. Its entries must not be held against the right disks. */
+    private Envelope.@Nullable Commit committed() {
         Position entry = replica.committed();
-        return new Envelope.Commit(cell, entry.term(), entry.index());
+        return hasServed ? new Envelope.Commit(cell, entry.term(), entry.index()) : null;
     }
 
     private void serve(Envelope.Ask ask, Consumer<Envelope> back) {
@@ -67,6 +69,9 @@ final class ReplicaDesk {
         }
         witnessed(SOME_NODE, ask.seen());
         replica.request(ask.request(), answer -> {
+            if (!hasServed && !(answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded)) {
+                hasServed = true;
+            }
             if (answer instanceof Answer.Unavailable unavailable) {
                 back.accept(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
                 correct(back);

@@ -73,7 +73,7 @@ final class Aftermath {
 
     private void takeEach(String who, Function<Integer, Integer> takerOf) throws IOException, InterruptedException {
         List<Resource> resources = stage.resources().stream()
-                .filter(one -> cells.contains(ownerOf(one)))
+                .filter(one -> one.kind() != Resource.Kind.QUOTA && cells.contains(ownerOf(one)))
                 .toList();
         long startUs = ClientClock.micros();
         int left = untilEach(resources, resource -> {
