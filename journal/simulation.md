@@ -108,3 +108,27 @@ the cluster does.
 
 Sampling first sent each leader a `Report`, which goes through the log and so moved 26 of 6,051 decisions by under 1 ms.
 It now reads the leaders between steps.
+
+## Why 100,000 seeds missed three broken promises
+
+None was bad luck. Each time, the simulation or its checker shared an assumption with the code.
+
+| fault | why no seed could find it | change |
+| --- | --- | --- |
+| A cell comes back on empty or old disks. | The log was a model that never forgets. | `LostDisks` restarts a cell from any earlier snapshot, and clients send old IDs again. |
+| A lost version's number is used again, and two cells decide one ID. | The operator told clients of a version only once every cell had it. The checker compared running cells only. A site always came back in the same region, and no ID was sent again later. | Versions are used as soon as one cell has acknowledged them. The checker remembers every version. |
+| A loan is refilled above a lowered capacity. | The checker took a capacity to be in force when the ledger said so, which was the very rule at fault. | It also holds each admission to the capacity that its leader knew of. |
+
+The new simulation was then run against the first release's core, with the calls that it lacks taken out. Of 3,000 seeds:
+
+| failure | seeds | first |
+| --- | --- | --- |
+| a cell that went back gives another answer, denies a decision, or upsets its loans or its fence | 238 | 9 |
+| one version names two configurations | 126 | 48 |
+| an ID is decided twice, or denied, with the first two checks left out | 8 | 840 |
+| a resource is reserved above its lowered capacity | 87 | 5 |
+| an extreme number makes the leader throw | 1 | 167 |
+
+Reaching a fault is not the same as reaching it often. As planted bugs in today's code, the lowered capacity was found by 3 seeds in 3,652 and
+the twice-decided ID by none in 1,500. Each needs four or five things at once. Two compound steps, which shrink what is on loan and
+then silence its owner, and which lose the amending cell while it is silent, raised that to 14 and 6 in 1,500.
