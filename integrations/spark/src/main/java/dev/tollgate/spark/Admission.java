@@ -109,7 +109,7 @@ final class Admission {
         String maxUsd = setting("maxUsd");
         double maxWaitS = Settings.number("maxWaitSeconds", setting("maxWaitSeconds"), 10, 0, 86_400);
         Map<String, String> labels = new HashMap<>(Map.of("engine", "spark"));
-        labels.put("expected_core_s", String.format(Locale.ROOT, "%.3f", demand.coreS));
+        labels.put("expected_core_s", String.format(Locale.ROOT, "%.3f", demand.expectedCoreS));
         labels.compute("job", (key, none) -> setting("job"));
         return new Query(
                 (tenant == null ? "" : tenant + ":") + "spark-" + UUID.randomUUID() + "@" + settings.home(),

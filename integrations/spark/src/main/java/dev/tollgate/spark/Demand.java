@@ -45,7 +45,7 @@ final class Demand {
 
     final List<Input> inputs = new ArrayList<>();
     final double durationS;
-    final double coreS;
+    final double expectedCoreS;
 
     private final Application application;
     private final String home;
@@ -72,7 +72,7 @@ final class Demand {
             }
             computeS += slowestS;
         }
-        coreS = total;
+        expectedCoreS = total;
         durationS = Math.max(LEAST_DURATION_S, Math.max(computeS, transferS()));
     }
 

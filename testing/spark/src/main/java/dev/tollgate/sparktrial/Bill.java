@@ -17,7 +17,9 @@ final class Bill {
         Set<String> ids = new HashSet<>();
         for (JsonNode event : events) {
             String type = event.get("type").asText();
-            if (type.equals("admit") && event.at("/query/labels/job").asText().startsWith(label)) {
+            if (type.equals("admit")
+                    && event.at("/query/labels/engine").isTextual()
+                    && event.at("/query/labels/job").asText().startsWith(label)) {
                 ids.add(event.get("id").asText());
                 admissions.add(event);
             } else if (type.equals("release") && ids.contains(event.get("id").asText())) {

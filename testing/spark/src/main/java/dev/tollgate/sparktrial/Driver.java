@@ -4,6 +4,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -21,6 +23,11 @@ import scala.jdk.javaapi.CollectionConverters;
 public final class Driver extends SparkListener {
     /** In place of SQL, asks for the executors. */
     static final String EXECUTORS = "executors";
+
+    /** Before the SQL, each asks for another way to read the result. */
+    static final String AS_RDD = "/* as an RDD */ ";
+
+    static final String AS_ITERATOR = "/* as an iterator */ ";
 
     private static final String LABEL = "spark.tollgate.job";
 
@@ -62,7 +69,7 @@ public final class Driver extends SparkListener {
         try {
             rows = request.sql().equals(EXECUTORS)
                     ? CollectionConverters.asJava(context.getExecutorIds())
-                    : spark.sql(request.sql()).collectAsList().stream()
+                    : collect(request.sql()).stream()
                             .map(row -> row.mkString(" | "))
                             .toList();
         } catch (Throwable fault) {
@@ -81,6 +88,17 @@ public final class Driver extends SparkListener {
                 .mapToLong(task -> task.taskMetrics().shuffleReadMetrics().remoteBytesRead())
                 .sum();
         return new Analyst.Reply(request.label(), seconds, rows, error, atOnce(tasks), shuffled);
+    }
+
+    private List<Row> collect(String sql) {
+        if (sql.startsWith(AS_ITERATOR)) {
+            List<Row> rows = new ArrayList<>();
+            spark.sql(sql).toLocalIterator().forEachRemaining(rows::add);
+            return rows;
+        }
+        return sql.startsWith(AS_RDD)
+                ? spark.sql(sql).javaRDD().collect()
+                : spark.sql(sql).collectAsList();
     }
 
     private static Map<String, Integer> atOnce(List<SparkListenerTaskEnd> tasks) {

@@ -7,7 +7,8 @@ import org.apache.commons.io.FileUtils;
 
 /** What testing/spark/run starts, with the repository's folder and a mode. */
 public final class Main {
-    private static final List<String> MODES = List.of("demo", "short", "faults", "overhead", "sizes", "overload");
+    private static final List<String> MODES =
+            List.of("demo", "short", "corners", "faults", "overhead", "sizes", "overload");
     private static final double GBPS = 0.1;
     private static final int RTT_MS = 20;
 
@@ -38,6 +39,7 @@ public final class Main {
     private static void run(String mode, Processes processes, Checks checks) throws Exception {
         switch (mode) {
             case "demo" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "corners" -> new Corners(new Trial(processes, checks, GBPS, RTT_MS)).run();
             case "faults" -> new Faults(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
             case "overhead" -> new Overhead(new Trial(processes, checks, 100, 0)).run();
             case "sizes" -> new SizeErrors(new Trial(processes, checks, 100, 0)).run();
