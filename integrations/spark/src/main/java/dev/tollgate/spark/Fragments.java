@@ -93,7 +93,7 @@ final class Fragments {
         } else if (node instanceof BroadcastExchangeExec broadcast) {
             fragment.feeds.computeIfAbsent(node, key -> whole(broadcast.child(), false));
         } else if (node instanceof FileSourceScanExec scan) {
-            if (shards.stream().noneMatch(shard -> shard.scan() == scan)) {
+            if (shards.stream().noneMatch(shard -> shard.isOf(scan))) {
                 shards.addAll(Shard.of(scan, settings));
             }
         } else {

@@ -77,6 +77,12 @@ record Shard(FileSourceScanExec scan, Settings.Folder folder, List<Shard.File> f
                 .toList();
     }
 
+    /** Two scans of a self-join can be equal, and each has its own shards. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isOf(FileSourceScanExec other) {
+        return scan == other;
+    }
+
     long bytes() {
         return files.stream().mapToLong(File::bytes).sum();
     }

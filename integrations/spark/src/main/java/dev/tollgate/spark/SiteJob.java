@@ -7,6 +7,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning;
+import org.apache.spark.sql.execution.CollectLimitExec;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.RDDScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -67,6 +68,13 @@ final class SiteJob {
         if (node instanceof FileSourceScanExec scan) {
             return scan(scan);
         }
+        if (node instanceof CollectLimitExec) {
+            // It would gather several partitions by a shuffle, which loses their order.
+            return Plans.mapChildren(
+                    node,
+                    child -> unpartitioned(
+                            child, new PinnedRdd<>(Plans.compile(bind(child)).execute(), pin.withCores(1), null)));
+        }
         if (node instanceof ShuffleExchangeExec || Fragments.gathers(node)) {
             SparkPlan step = Plans.mapChildren(node, child -> unpartitioned(child, lanes(child)));
             return step instanceof ShuffleExchangeExec exchange ? shuffled(exchange) : step;
@@ -76,7 +84,7 @@ final class SiteJob {
 
     private SparkPlan scan(FileSourceScanExec scan) {
         List<SparkPlan> scans = reads.stream()
-                .filter(read -> read.shard().scan() == scan)
+                .filter(read -> read.shard().isOf(scan))
                 .map(read -> read.shard()
                         .toScan(
                                 read.relay() == null

@@ -12,6 +12,7 @@ record Corners(Trial trial) {
             "SELECT sum(id) FROM range(1000)",
             "SELECT count(*) FROM (SELECT * FROM readings LIMIT 7)",
             "SELECT id FROM shipments WHERE day = 2 ORDER BY id LIMIT 3 OFFSET 5",
+            "SELECT id FROM shipments WHERE day = 2 AND weight_kg = 1 ORDER BY id OFFSET 5",
             "SELECT count(DISTINCT monotonically_increasing_id) FROM (SELECT monotonically_increasing_id() AS"
                     + " monotonically_increasing_id FROM shipments WHERE day = 2)",
             "SELECT count(*), count(s.id), count(c.id) FROM (SELECT * FROM shipments WHERE day = 1 AND id < 50) s"

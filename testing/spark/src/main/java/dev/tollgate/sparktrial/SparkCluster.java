@@ -55,7 +55,7 @@ final class SparkCluster {
                         "--cores",
                         Estate.CORES,
                         "--memory",
-                        "1g",
+                        "2g",
                         "--work-dir",
                         processes.folder.resolve("work-" + site),
                         master));
