@@ -86,3 +86,23 @@ left.
 - On separate machines, a site that could hear no other was still in its clients' reach. Each of its two nodes took 6 s to answer 503, by when
   the other was no longer barred. So calls went to and fro for all 20 s, and never tried the sound nodes on their list. A node that is slow to fail a call
   now comes last for that call. Rotating after every failure would have taken calls to distant nodes in each election and overload.
+
+## One holder for an ID
+
+Two `run`s of one ID both ran, since the second looked like a retry.
+
+| option | why not, or why |
+| --- | --- |
+| A lock file | It works on one machine, and an overlapping retry is often on another. |
+| Tell the first submit from a repeat in the reply | A holder whose first reply was lost would be locked out of its own lease. |
+| A holder in the lease, claimed by a new log record | It needs a feature level, and a second commit before any work starts. |
+| A random label in the query | Chosen. The log already tells equal queries from different ones, on old clusters too. |
+
+The label would have made a plain submit of the same query a 409, and broken `explain`. So a query that names no holder
+repeats any holder's. `load` and the fault tests make their own IDs and send no label, which keeps their traffic as it was.
+
+## A jar that sits beside Spark
+
+Spark 4.0 has Netty 4.1 and Jackson 2.18, and the client needs 4.2 and 2.23. The JDK's HTTP client would have made the
+artifact small, but it cannot ration connections or dials, which the client's behaviour under overload rests on, and that
+was not worth measuring again. The standalone jar renames the libraries instead. It has no dependencies, but it is 10 MB.
