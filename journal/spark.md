@@ -53,5 +53,3 @@ All 16 results were right at the first run. These were wrong:
 `duration_s` sets the rates, and the relays enforce them. We did not learn it from earlier runs' wall time, since a paced
 transfer takes the planned time, so each run would teach a longer one. It is the longer of the learned CPU time over the
 cores, and the time that the bytes need at a share of a link.
-
-@MORE@
