@@ -1,5 +1,6 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
 
@@ -8,20 +9,28 @@ final class Borrower {
     /** A float is kept for this long after the resource was last booked. */
     private static final long WARM_TIME = 60 * Timeline.SECOND;
     /** Outlasts the owner's election. After that, it may have closed a site without this cell's hearing of it. */
-    private static final long TRUST_TIME = 5 * Timeline.SECOND;
+    static final long TRUST_TIME = 5 * Timeline.SECOND;
 
     private final ResourceStates stocks;
     private final Timeline time;
     private final LoanCounters counters;
+    private final BorrowedTerms terms;
 
     Borrower(LeaderContext term) {
         stocks = term.stocks();
         time = term.time();
         counters = new LoanCounters(term);
+        terms = new BorrowedTerms(term);
+    }
+
+    BorrowedTerms terms() {
+        return terms;
     }
 
     void hear(Peer owner, Message.Gossip news) {
         Message.Offer offer = news.asOwner();
+        TermRequest grantedBefore = owner.termGranted;
+        terms.hear(owner, offer);
         int[] resources = stocks.ownedBy(owner.cell);
         for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
             ResourceState stock = stocks.get(resources[line]);
@@ -39,6 +48,7 @@ final class Borrower {
             }
         }
         counters.raiseLongestLease(owner.cell, stocks.cell(), owner, offer.longestLeaseS());
+        terms.openShares(owner, grantedBefore);
     }
 
     void fellSilent(Peer owner) {
@@ -81,14 +91,16 @@ final class Borrower {
                         longestLeaseS, shortfall.booking().attempt.query.leaseS());
             }
         }
-        return new Message.Demand(returned, need, warm, (long) Math.ceil(longestLeaseS));
+        return new Message.Demand(
+                returned, need, warm, terms.inUse() ? 0 : (long) Math.ceil(longestLeaseS), terms.requestTo(owner));
     }
 
     /** The owner tops a float up at half its allowance, and it is trimmed at one and a half, so few records are written. */
     private long surplus(ResourceState stock, Message.Offer offer) {
         long keep = warm(stock) ? offer.allowance()[stock.line] : 0;
         long idle = stock.onLoan - stock.need();
-        return idle > keep + keep / 2 ? idle - keep : 0;
+        long aboveStanding = stock.onLoan - (offer.standing() == null ? 0 : offer.standing()[stock.line]);
+        return idle > keep + keep / 2 ? Math.max(0, Math.min(idle - keep, aboveStanding)) : 0;
     }
 
     private boolean warm(ResourceState stock) {

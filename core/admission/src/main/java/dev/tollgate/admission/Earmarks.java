@@ -1,5 +1,6 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -78,6 +79,7 @@ final class Earmarks {
     private boolean holds(ResourceState stock, Booking booking, long amount) {
         return stock.canEarmark(amount)
                 && (stock.owned
+                        || stocks.estate().hasLevel(FeatureLevel.ONE)
                         || booking.attempt.query.leaseS()
                                 <= stocks.ahead().longestLeaseS(stock.resource.owner(), stocks.cell()));
     }

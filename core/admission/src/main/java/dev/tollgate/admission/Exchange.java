@@ -53,6 +53,10 @@ final class Exchange {
         return peers;
     }
 
+    BorrowedTerms borrowedTerms() {
+        return borrower.terms();
+    }
+
     Peer peer(int cell) {
         return peers.get(cell < stocks.cell() ? cell : cell - 1);
     }
@@ -115,9 +119,8 @@ final class Exchange {
             if (peer.silent) {
                 borrower.fellSilent(peer);
             }
-            if (stocks.books().fenced(peer.cell)) {
-                reclaiming |= lender.reclaim(peer);
-            }
+            borrower.terms().sweep(peer);
+            reclaiming |= lender.sweep(peer);
             peer.urgent = true;
         }
         return reclaiming;

@@ -53,7 +53,7 @@ public final class Leader {
         jurisdiction = new Jurisdiction(stocks, exchange.witnesses());
         problemLog = new ProblemLog(term);
         leaseClock = new LeaseClock(term);
-        promises = new Promises(term);
+        promises = new Promises(term, exchange);
         notebook = new PriceCheckpoint(term, opening.notes());
         time.at(nowMicros, this::sweep);
     }
@@ -70,7 +70,7 @@ public final class Leader {
     /** The reply is called exactly once, on this thread. */
     public void request(Request request, Consumer<Answer> caller, long nowMicros) {
         time.moveTo(nowMicros);
-        Consumer<Answer> reply = promises.informing(caller);
+        Consumer<Answer> reply = promises.guarding(request, caller);
         Answer obstacle = jurisdiction.obstacle(request);
         if (obstacle != null) {
             reply.accept(obstacle);
@@ -181,6 +181,7 @@ public final class Leader {
     public void resign() {
         term.proposals().abandon();
         frontDesk.resign();
+        promises.resign();
     }
 
     /** A review may drop a booking, and so change further stocks. */

@@ -1,6 +1,8 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Loans;
+import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,19 +18,26 @@ final class Lender {
     /** A float below this share of the capacity is not worth its records. */
     private static final double LEAST_FLOAT = 0.0005;
 
+    private static final double LEAST_TOP_UP = 0.03;
+
     private final ResourceStates stocks;
     private final LoanCounters counters;
     private final List<Peer> peers;
+    private final LentTerms terms;
+    private final StandingLoans standing;
 
     Lender(LeaderContext term, List<Peer> peers) {
         stocks = term.stocks();
         counters = new LoanCounters(term);
         this.peers = peers;
+        terms = new LentTerms(term);
+        standing = new StandingLoans(term);
         Arrays.stream(owned()).forEach(resource -> recountUse(stocks.get(resource)));
     }
 
     /** The peer's news has just replaced {@code earlier}. */
     void hear(Peer peer, Message.Demand demand, Message.@Nullable Gossip earlier) {
+        terms.hear(peer, demand.term());
         int[] owned = owned();
         Message.Demand before = earlier == null ? null : earlier.asBorrower();
         for (int line = 0; line < Math.min(owned.length, demand.need().length); line++) {
@@ -51,11 +60,19 @@ final class Lender {
         Arrays.stream(owned()).forEach(resource -> stocks.touch(stocks.get(resource)));
     }
 
-    /** Takes back what a fenced cell borrowed, once nobody can be using it. Returns whether any is still out. */
-    boolean reclaim(Peer fenced) {
+    /** Takes back what nobody can be using any more. Returns whether lease time must run for what is still out. */
+    boolean sweep(Peer peer) {
+        standing.sweep();
+        boolean mayLapse = terms.sweep(peer);
+        return (stocks.books().fenced(peer.cell) && reclaim(peer)) || mayLapse;
+    }
+
+    /** A fence also frees the standing shares, and the loans of a cell that never asked for a term. */
+    private boolean reclaim(Peer fenced) {
         boolean anyOut = false;
+        boolean due = stocks.books().reclaimable(fenced.cell);
         for (int resource : owned()) {
-            if (stocks.books().reclaimable(fenced.cell)) {
+            if (due) {
                 counters.raiseReturned(
                         stocks.get(resource), fenced, stocks.ahead().lent(resource, fenced.cell));
             }
@@ -92,6 +109,9 @@ final class Lender {
                 grant(stock, peer, allowance - idle);
             }
         }
+        if (hasStandingLoans(stock) && !inShortage(stock)) {
+            topUpStandingLoans(stock);
+        }
     }
 
     Message.Offer offerTo(Peer peer) {
@@ -100,6 +120,7 @@ final class Lender {
         long[] lent = new long[owned.length];
         long[] usedByOthers = new long[owned.length];
         long[] allowance = new long[owned.length];
+        long[] levels = new long[owned.length];
         for (int line = 0; line < owned.length; line++) {
             ResourceState stock = stocks.get(owned[line]);
             long ownUse =
@@ -107,6 +128,7 @@ final class Lender {
             lent[line] = committed.lent(stock.index, peer.cell);
             usedByOthers[line] = ownUse + stock.usedByOthers - use(stock, peer);
             allowance[line] = allowance(stock);
+            levels[line] = hasStandingLoans(stock) ? standingLevel(stock) : 0;
         }
         int[] draining = IntStream.range(0, owned.length)
                 .filter(line -> stocks.books().draining(owned[line]))
@@ -116,7 +138,37 @@ final class Lender {
                 usedByOthers,
                 allowance,
                 committed.longestLeaseS(stocks.cell(), peer.cell),
-                draining.length == 0 ? null : draining);
+                draining.length == 0 ? null : draining,
+                Arrays.stream(levels).anyMatch(level -> level > 0) ? levels : null,
+                terms.grantTo(peer));
+    }
+
+    private boolean hasStandingLoans(ResourceState stock) {
+        return Terms.standingShare(stock.resource) > 0 && stocks.estate().hasLevel(FeatureLevel.ONE);
+    }
+
+    /** A small gap is not worth its records while the level moves with other cells' use. */
+    private void topUpStandingLoans(ResourceState quota) {
+        long level = standingLevel(quota);
+        for (Peer peer : peers) {
+            long gap = level - outstanding(quota, peer);
+            if (demand(quota, peer) != null && (gap > level * LEAST_TOP_UP || quota.used() == 0)) {
+                grant(quota, peer, Math.min(gap, quota.holding() - standing.keptBack(quota)));
+            }
+        }
+    }
+
+    private long standingLevel(ResourceState quota) {
+        long[] wants = peers.stream()
+                .filter(peer -> demand(quota, peer) != null)
+                .mapToLong(peer ->
+                        outstanding(quota, peer) + unmet(quota, peer) + (warm(quota, peer) ? allowance(quota) : 0))
+                .toArray();
+        long outOfReach = peers.stream()
+                .filter(peer -> demand(quota, peer) == null)
+                .mapToLong(peer -> outstanding(quota, peer))
+                .sum();
+        return standing.level(quota, wants, outOfReach);
     }
 
     private void grant(ResourceState stock, Peer peer, long wanted) {
@@ -152,9 +204,13 @@ final class Lender {
         return demand != null && demand.warm()[stock.line];
     }
 
-    private static Message.@Nullable Demand demand(ResourceState stock, Peer peer) {
+    private Message.@Nullable Demand demand(ResourceState stock, Peer peer) {
         Message.Gossip news = peer.current();
-        return news == null || stock.line >= news.asBorrower().need().length ? null : news.asBorrower();
+        return news == null
+                        || terms.lapsed(peer)
+                        || stock.line >= news.asBorrower().need().length
+                ? null
+                : news.asBorrower();
     }
 
     private long outstanding(ResourceState stock, Peer peer) {

@@ -1,7 +1,10 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's copy of the committed leases, since the ledger belongs to another thread. */
 final class LiveLeases {
     private final Map<String, HeldLease> byId = new HashMap<>();
+    private final Map<String, HeldLease> longOnes = new HashMap<>();
 
     LiveLeases(Applied opening) {
         add(opening);
@@ -19,13 +23,30 @@ final class LiveLeases {
         return byId.get(id);
     }
 
+    /** Whether it may need a pin. A fresh term covers any other. */
+    static boolean isLong(HeldLease lease) {
+        return lease.lengthMs() > Loans.USUAL_LEASE_S * 1000;
+    }
+
+    Collection<HeldLease> longOnes() {
+        return longOnes.values();
+    }
+
     /** Before the batch's requests are answered. */
     void add(Applied applied) {
-        applied.held().forEach(lease -> byId.put(lease.id(), lease));
+        for (HeldLease lease : applied.held()) {
+            byId.put(lease.id(), lease);
+            if (isLong(lease)) {
+                longOnes.put(lease.id(), lease);
+            }
+        }
     }
 
     /** After they are, since one of them may have seen a lease that a later one ended. */
     void removeReleased(Applied applied) {
-        applied.released().forEach(ended -> byId.remove(ended.decision().id()));
+        for (Decided ended : applied.released()) {
+            byId.remove(ended.decision().id());
+            longOnes.remove(ended.decision().id());
+        }
     }
 }

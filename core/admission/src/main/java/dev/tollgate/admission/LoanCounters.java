@@ -50,6 +50,19 @@ final class LoanCounters {
         }
     }
 
+    /** Proposes a write-off, or that one was heard of. Only the ledger works out what it does to the counters. */
+    void writeOff(Entry entry, int owner, Peer other, Runnable then) {
+        proposals.add(entry, outcome -> {
+            for (int resource : stocks.ownedBy(owner)) {
+                ResourceState stock = stocks.get(resource);
+                reconcile(stock, borrower(stock, other), new Outcome.Done());
+                stocks.touch(stock);
+            }
+            other.urgent = true;
+            then.run();
+        });
+    }
+
     /** A grant is refused if a lower capacity or a fence got into the log before it. The plan then falls back. */
     private void reconcile(ResourceState stock, int borrower, Outcome outcome) {
         Loans committed = stocks.books().loans();

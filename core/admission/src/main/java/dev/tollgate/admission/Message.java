@@ -3,6 +3,7 @@ package dev.tollgate.admission;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.ledger.Lineage;
+import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.ClusterConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,16 +60,32 @@ public sealed interface Message {
      * @param usedByOthers what cells other than the receiver use
      * @param allowance the most that the receiver may keep idle; 0 recalls it all
      * @param draining the lines whose reservations and loans exceed a lowered capacity; null for none
+     * @param standing how much of each quota the receiver should hold, used or not; null for none
+     * @param term null until the receiver has been granted one
      */
-    record Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS, int @Nullable [] draining) {
+    record Offer(
+            long[] lent,
+            long[] usedByOthers,
+            long[] allowance,
+            long longestLeaseS,
+            int @Nullable [] draining,
+            long @Nullable [] standing,
+            @Nullable Grant term) {
         public Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS) {
-            this(lent, usedByOthers, allowance, longestLeaseS, null);
+            this(lent, usedByOthers, allowance, longestLeaseS, null, null, null);
         }
 
         public Offer withUsedByOthers(long[] other) {
-            return new Offer(lent, other, allowance, longestLeaseS, draining);
+            return new Offer(lent, other, allowance, longestLeaseS, draining, standing, term);
         }
     }
+
+    /**
+     * The latest request for a term that the owner has committed, without its pins, and the owner's write-offs.
+     *
+     * @param returned the owner's counters, until the borrower has logged the last write-off
+     */
+    record Grant(TermRequest request, long lapses, long lapsedToMs, long @Nullable [] returned) {}
 
     /**
      * By the owner's resources, in order.
@@ -76,6 +93,16 @@ public sealed interface Message {
      * @param returned the committed counter
      * @param need what the borrower has reserved or planned
      * @param warm whether it has used the resource lately, and would like a float
+     * @param term repeated until it is granted
      */
-    record Demand(long[] returned, long[] need, boolean[] warm, long longestLeaseS) {}
+    record Demand(
+            long[] returned,
+            long[] need,
+            boolean[] warm,
+            long longestLeaseS,
+            @Nullable TermRequest term) {
+        public Demand(long[] returned, long[] need, boolean[] warm, long longestLeaseS) {
+            this(returned, need, warm, longestLeaseS, null);
+        }
+    }
 }

@@ -406,6 +406,7 @@ final class Pipeline implements Booking.Listener {
                 failed(booking, stocks.get(resource));
             }
         }
+        takeovers.overdrawn(booking).forEach(stock -> failed(booking, stock));
         return booking.open;
     }
 

@@ -1,71 +1,188 @@
 package dev.tollgate.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.Loans;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
-import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Resource;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/** Adds to each answer about a held lease what only the leader knows: what is down in its placement. */
+/**
+ * Every answer about a held lease passes through here. The ledger knows when this cell would end the lease, but a holder
+ * is promised no more than the owners of its loans have granted. An answer waits briefly for a term that covers it.
+ */
 final class Promises {
-    private final ResourceStates stocks;
-    private boolean anyDown;
+    /** A round trip and the owner's commit take a fraction of this. */
+    private static final long LONGEST_WAIT = 1500 * Timeline.MILLISECOND;
 
-    Promises(LeaderContext term) {
-        stocks = term.stocks();
-    }
+    /** Lease time and the leader's clock drift apart by a tick or so, which is no reason to wait. */
+    private static final double NEAR_ENOUGH = 0.998;
 
-    Consumer<Answer> informing(Consumer<Answer> reply) {
-        return answer -> reply.accept(
-                anyDown && answer instanceof Answer.Recorded recorded
-                        ? new Answer.Recorded(informed(recorded.record()))
-                        : answer);
-    }
+    private static final Answer NO_TERM = new Answer.Unavailable(
+            "The query runs on room of another cell, which does not answer, so its lease cannot be promised.");
 
-    /** Spares every answer the search through its placement while all is well. */
-    void sweep() {
-        anyDown = IntStream.range(0, stocks.count())
-                .mapToObj(stocks::get)
-                .anyMatch(stock -> !stock.reachable || stock.healthy == 0);
-    }
+    private final class Waiter {
+        final Request request;
+        final QueryRecord record;
+        final HeldLease lease;
+        final Consumer<Answer> reply;
+        final long since = time.stamp();
+        Timeline.Timeout timeout = Timeline.Timeout.NONE;
 
-    private QueryRecord informed(QueryRecord record) {
-        Lease lease = record.lease();
-        return lease != null && record.mayRun() && record.decision() instanceof Decision.Admission admission
-                ? new QueryRecord(admission, new Lease(lease.state(), lease.remainingS(), down(admission.placement())))
-                : record;
-    }
-
-    /** A site whose workers are all gone is down for work, though it still carries traffic. */
-    private List<String> down(Placement placement) {
-        Set<String> down = new TreeSet<>();
-        for (Placement.Part part : placement.parts()) {
-            addUnreachable(part.route(), down);
-            addUnreachable(part.resultRoute(), down);
+        Waiter(Request request, QueryRecord record, HeldLease lease, Consumer<Answer> reply) {
+            this.request = request;
+            this.record = record;
+            this.lease = lease;
+            this.reply = reply;
         }
-        placement.reserved().millicores().keySet().stream()
-                .filter(site -> stocks.named(site).healthy == 0)
-                .forEach(down::add);
-        return List.copyOf(down);
     }
 
-    private void addUnreachable(List<String> route, Set<String> down) {
-        for (int hop = 0; hop < route.size(); hop++) {
-            addIfUnreachable(route.get(hop), down);
-            if (hop > 0) {
-                addIfUnreachable(Resource.linkName(route.get(hop - 1), route.get(hop)), down);
+    private final LeaderContext term;
+    private final ResourceStates stocks;
+    private final Timeline time;
+    private final Exchange exchange;
+    private final BorrowedTerms terms;
+    private final DownResources down;
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+    Promises(LeaderContext term, Exchange exchange) {
+        this.term = term;
+        this.exchange = exchange;
+        stocks = term.stocks();
+        time = term.time();
+        down = new DownResources(term);
+        terms = exchange.borrowedTerms();
+        // Deferred, since the leases that a write-off ended are forgotten only after its outcome is told.
+        terms.listen(() -> time.at(time.now(), this::wake));
+    }
+
+    Consumer<Answer> guarding(Request request, Consumer<Answer> reply) {
+        return answer -> {
+            if (answer instanceof Answer.Recorded recorded && recorded.record().mayRun()) {
+                promise(request, recorded.record(), reply);
+            } else if (answer instanceof Answer.Conflict conflict
+                    && conflict.record().mayRun()) {
+                HeldLease lease = leaseOf(conflict.record());
+                double safeS = safeS(lease, time.now());
+                reply.accept(
+                        safeS > 0 || LiveLeases.isLong(lease)
+                                ? new Answer.Conflict(limited(conflict.record(), safeS))
+                                : NO_TERM);
+            } else {
+                reply.accept(answer);
+            }
+        };
+    }
+
+    void sweep() {
+        down.sweep();
+    }
+
+    void resign() {
+        waiters.forEach(waiter -> waiter.reply.accept(Leader.RESIGNED));
+        waiters.clear();
+    }
+
+    private void promise(Request request, QueryRecord record, Consumer<Answer> reply) {
+        HeldLease lease = leaseOf(record);
+        double safeS = safeS(lease, time.now());
+        if (safeS >= NEAR_ENOUGH * remainingS(record)
+                || (safeS > 0 && ownersOf(lease).stream().anyMatch(owner -> owner.silent))) {
+            reply.accept(new Answer.Recorded(limited(record, safeS)));
+            return;
+        }
+        Waiter waiter = new Waiter(request, record, lease, reply);
+        waiters.add(waiter);
+        waiter.timeout = time.timeout(time.now() + LONGEST_WAIT, () -> finish(waiter));
+        ownersOf(lease).forEach(owner -> terms.hurry(owner, waiter.since));
+    }
+
+    private void wake() {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            HeldLease lease = term.leases().find(waiter.lease.id());
+            if (lease == null || allGranted(waiter) || safeS(lease, waiter.since) >= remainingS(waiter.record)) {
+                finish(waiter);
             }
         }
     }
 
-    private void addIfUnreachable(String resource, Set<String> down) {
-        if (!stocks.named(resource).reachable) {
-            down.add(resource);
+    /** A long lease's pin is logged before it is promised, so that a write-off can tell which leases to spare. */
+    private void finish(Waiter waiter) {
+        waiters.remove(waiter);
+        waiter.timeout.cancel();
+        String id = waiter.lease.id();
+        boolean pins = LiveLeases.isLong(waiter.lease) && allGranted(waiter);
+        if (pins || term.leases().find(id) == null) {
+            Entry entry = pins ? new Entry.Pin(id, waiter.lease.deadlineMs()) : new Entry.Read(id);
+            term.proposals().add(entry, waiter.reply, outcome -> answer(waiter, ((Outcome.Found) outcome).record()));
+        } else {
+            waiter.reply.accept(answer(waiter, waiter.record));
         }
+    }
+
+    /** Whoever would be promised nothing does better to ask again. Only a long lease's end is too far off to wait for. */
+    private Answer answer(Waiter waiter, QueryRecord record) {
+        boolean renews = waiter.request instanceof Request.Renew;
+        if (!record.mayRun()) {
+            return renews ? new Answer.Conflict(record) : new Answer.Recorded(record);
+        }
+        HeldLease lease = leaseOf(record);
+        double safeS = safeS(lease, waiter.since);
+        return safeS <= 0 && (renews || !LiveLeases.isLong(lease))
+                ? NO_TERM
+                : new Answer.Recorded(limited(record, safeS));
+    }
+
+    private boolean allGranted(Waiter waiter) {
+        return ownersOf(waiter.lease).stream()
+                .allMatch(owner -> owner.termGranted != null && owner.termGranted.stamp() > waiter.since);
+    }
+
+    /** For how long from then the lease's loans are sure not to lapse. The holder counts from earlier still. */
+    private double safeS(HeldLease lease, long from) {
+        double safeS = Double.POSITIVE_INFINITY;
+        for (int index : lease.claims().resources()) {
+            Resource resource = stocks.get(index).resource;
+            if (resource.owner() != stocks.cell() && terms.inUse()) {
+                double termS =
+                        (terms.safeUntil(lease, exchange.peer(resource.owner())) - from) / (double) Timeline.SECOND;
+                boolean onShare = lease.onShare() && resource.kind() == Resource.Kind.QUOTA;
+                safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
+            }
+        }
+        return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);
+    }
+
+    private List<Peer> ownersOf(HeldLease lease) {
+        return Arrays.stream(lease.claims().resources())
+                .map(resource -> stocks.get(resource).resource.owner())
+                .filter(owner -> owner != stocks.cell())
+                .distinct()
+                .mapToObj(exchange::peer)
+                .toList();
+    }
+
+    private QueryRecord limited(QueryRecord record, double safeS) {
+        Decision.Admission admission = (Decision.Admission) record.decision();
+        double remainingS = Math.min(remainingS(record), Math.floor(safeS * 1000) / 1000);
+        return new QueryRecord(admission, new Lease(Lease.State.HELD, remainingS, down.in(admission.placement())));
+    }
+
+    private HeldLease leaseOf(QueryRecord held) {
+        return requireNonNull(term.leases().find(held.id()), "a held lease is missing from the leader's copy");
+    }
+
+    private static double remainingS(QueryRecord held) {
+        return requireNonNull(held.lease()).remainingS();
     }
 }

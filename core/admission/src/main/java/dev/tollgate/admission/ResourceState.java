@@ -44,6 +44,10 @@ final class ResourceState {
     boolean loanInDoubt;
     /** The version of the topology under which the owner must say that the resource is within its capacity. */
     long loweredInVersion;
+    /** The loan's term is too near its end for new work, or is not known to this leader. */
+    boolean termShort;
+    /** How much of a borrowed quota may be used whatever becomes of its owner. */
+    long share;
     /** Counted by {@link StallDetector}. */
     long silentReviews;
     /** When a query last found no room here. */
@@ -88,13 +92,18 @@ final class ResourceState {
 
     /** Whether a booking can have that much at once. */
     boolean canEarmark(long amount) {
-        return amount <= spare() && !loanInDoubt;
+        return amount <= usable() - reserved - earmarked;
+    }
+
+    /** The part of the holding that may take new work. */
+    private long usable() {
+        return loanInDoubt || termShort ? Math.min(onLoan, share) : holding();
     }
 
     /** The most that the cell could come to hold, if every idle loan came back. */
     long attainable() {
         long unused = capacity() - usedByOthers;
-        return ownerSilent ? Math.min(unused, loanInDoubt ? 0 : onLoan) : unused;
+        return ownerSilent ? Math.min(unused, usable()) : unused;
     }
 
     long free() {

@@ -87,12 +87,11 @@ final class ResourceStates implements AvailableCapacity {
     /** Follows the proposal of a topology, so that no admission that was planned without it comes after it. */
     void expect(ClusterConfig config) {
         Estate next = new Estate(config);
-        // A version that this cell never saw may have raised any capacity, and this one lowered it again.
-        boolean skipped = config.version() > estate().charter().version() + 1;
         for (ResourceState stock : stocks) {
             if (config.version() > estate().charter().version()
-                    && (skipped || next.resource(stock.index).capacity() < stock.resource.capacity())) {
+                    && LedgerView.mayBeLowered(stock.index, estate(), next)) {
                 doubtLoan(stock, next);
+                stock.share = 0;
             }
         }
     }

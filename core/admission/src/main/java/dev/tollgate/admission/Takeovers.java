@@ -75,15 +75,38 @@ public final class Takeovers {
 
     /** What must be booked for the query to have its claims. */
     Claims onTop(Query query, Claims claims) {
-        if (query.replaces() == null) {
-            return claims;
-        }
-        Claims freed = freedBy(query);
+        return query.replaces() == null ? claims : less(claims, freedBy(query));
+    }
+
+    private static Claims less(Claims claims, Claims freed) {
         return positive(
                 claims.resources(),
                 IntStream.range(0, claims.size())
                         .mapToLong(claim -> claims.amounts()[claim] - freed.amountOf(claims.resources()[claim]))
                         .toArray());
+    }
+
+    /** Of the room that is taken over, and so was not booked, what has since lost its health or its loan's standing. */
+    List<ResourceState> overdrawn(Booking booking) {
+        Query query = booking.attempt.query;
+        HeldLease old = query.replaces() == null ? null : leases.find(query.replaces());
+        Claims kept = old == null
+                ? null
+                : Claims.of(
+                        stocks.estate(),
+                        query.tenant(),
+                        booking.admission.placement().reserved());
+        if (old == null || kept == null) {
+            return List.of();
+        }
+        Claims givenUp = less(old.claims(), kept);
+        shift(givenUp, -1);
+        List<ResourceState> overdrawn = Arrays.stream(kept.resources())
+                .mapToObj(stocks::get)
+                .filter(ResourceState::overdrawn)
+                .toList();
+        shift(givenUp, 1);
+        return overdrawn;
     }
 
     /** Room on a loan that takes no new work cannot be taken over either. */
@@ -93,8 +116,12 @@ public final class Takeovers {
         return positive(
                 held.resources(),
                 IntStream.range(0, held.size())
-                        .mapToLong(claim -> stocks.get(held.resources()[claim]).loanInDoubt ? 0 : held.amounts()[claim])
+                        .mapToLong(claim -> takesWork(stocks.get(held.resources()[claim])) ? held.amounts()[claim] : 0)
                         .toArray());
+    }
+
+    private static boolean takesWork(ResourceState stock) {
+        return stock.owned || stock.canEarmark(0);
     }
 
     private void shift(Claims claims, int sign) {

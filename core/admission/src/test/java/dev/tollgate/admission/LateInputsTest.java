@@ -8,6 +8,7 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Input;
@@ -222,7 +223,10 @@ class LateInputsTest implements Outbox {
 
     /** The sender lets this cell keep all that it has lent, once the cell uses it. */
     private void hear(int cell, long lent, long returned, ClusterConfig charter, List<Integer> fenced, long used) {
-        Message.Offer offer = new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, 60);
+        TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of());
+        Message.Grant grant = new Message.Grant(asked, 0, 0, null);
+        Message.Offer offer =
+                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, 60, null, null, grant);
         Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], 0);
         long version = charter == null ? 1 : charter.version();
         leader.receive(

@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,19 @@ final class Accounts {
     }
 
     /** The extra hundredth and second allow for the two cells' clock rates and ticks. */
-    static boolean reclaimable(long fencedAtMs, long clockMs, long longestLeaseS) {
-        return fencedAtMs != LedgerView.NOT_FENCED && clockMs >= fencedAtMs + longestLeaseS * 1010 + 1000;
+    static boolean reclaimable(long fencedAtMs, long clockMs, Loans loans, int owner, int borrower) {
+        Terms.Granted term = loans.terms().grantedTo(borrower);
+        return fencedAtMs != LedgerView.NOT_FENCED
+                && clockMs >= fencedAtMs + loans.longestLeaseS(owner, borrower) * 1010 + 1000
+                && (term == null || term.over(clockMs));
+    }
+
+    Loans loans() {
+        return loans;
+    }
+
+    boolean fenced(int other) {
+        return fencedAtMs[other] != LedgerView.NOT_FENCED;
     }
 
     Estate estate() {
@@ -45,7 +57,7 @@ final class Accounts {
     }
 
     boolean shutOut() {
-        return fencedAtMs[cell] != LedgerView.NOT_FENCED;
+        return fenced(cell);
     }
 
     long[] capacityInForce() {
@@ -78,7 +90,9 @@ final class Accounts {
             if (claims.amounts()[i] > spare(index) + freed.amountOf(index)) {
                 return resource.name() + " has no room";
             }
-            if (resource.owner() != cell && leaseS > loans.longestLeaseS(resource.owner(), cell)) {
+            if (resource.owner() != cell
+                    && !estate.hasLevel(FeatureLevel.ONE)
+                    && leaseS > loans.longestLeaseS(resource.owner(), cell)) {
                 return "the owner of " + resource.name() + " has not allowed so long a lease";
             }
         }
@@ -106,11 +120,12 @@ final class Accounts {
         if (more <= 0) {
             return DONE;
         }
-        if (borrower != cell && (more > spare(resource) || fencedAtMs[borrower] != LedgerView.NOT_FENCED)) {
+        if (borrower != cell
+                && (more > spare(resource) || fenced(borrower) || loans.terms().lapsed(borrower))) {
             return new Outcome.Refused("there is no room for the loan");
         }
         loans.setLent(resource, borrower, total);
-        writeLoan(resource, borrower);
+        writeLoan(resource, borrower, null);
         return DONE;
     }
 
@@ -126,14 +141,24 @@ final class Accounts {
             return new Outcome.Refused("that much of the loan is not idle");
         }
         if (borrower != cell
-                && fencedAtMs[borrower] != LedgerView.NOT_FENCED
-                && !reclaimable(fencedAtMs[borrower], clockMs, loans.longestLeaseS(cell, borrower))) {
+                && fenced(borrower)
+                && !reclaimable(fencedAtMs[borrower], clockMs, loans, cell, borrower)) {
             return new Outcome.Refused("the fenced cell's leases may still run");
         }
         loans.setReturned(resource, borrower, total);
-        writeLoan(resource, borrower);
+        writeLoan(resource, borrower, null);
         enforceCapacityIfDrained(resource);
         return DONE;
+    }
+
+    /** Raises the counters to those of a lapse, in which the owner decides both. */
+    void writeOff(int resource, int borrower, long lent, long returned, long lapse) {
+        if (returned > loans.returned(resource, borrower)) {
+            loans.setLent(resource, borrower, Math.max(lent, loans.lent(resource, borrower)));
+            loans.setReturned(resource, borrower, returned);
+            writeLoan(resource, borrower, lapse);
+            enforceCapacityIfDrained(resource);
+        }
     }
 
     Outcome raiseLongestLease(int owner, int borrower, long seconds) {
@@ -200,7 +225,7 @@ final class Accounts {
         return resource < estate.resourceCount() && (estate.resource(resource).owner() == cell) != (borrower == cell);
     }
 
-    private void writeLoan(int index, int borrower) {
+    private void writeLoan(int index, int borrower, @Nullable Long lapse) {
         Resource resource = estate.resource(index);
         events.write((seq, time) -> new Event.Loan(
                 seq,
@@ -209,7 +234,8 @@ final class Accounts {
                 cellName(resource.owner()),
                 cellName(borrower),
                 loans.lent(index, borrower),
-                loans.returned(index, borrower)));
+                loans.returned(index, borrower),
+                lapse));
     }
 
     private String cellName(int index) {

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Lent.class, name = "lent"),
     @JsonSubTypes.Type(value = Entry.Returned.class, name = "returned"),
     @JsonSubTypes.Type(value = Entry.LongestLease.class, name = "longest_lease"),
+    @JsonSubTypes.Type(value = Entry.GrantTerm.class, name = "grant_term"),
+    @JsonSubTypes.Type(value = Entry.WriteOff.class, name = "write_off"),
+    @JsonSubTypes.Type(value = Entry.WrittenOff.class, name = "written_off"),
+    @JsonSubTypes.Type(value = Entry.TermOver.class, name = "term_over"),
+    @JsonSubTypes.Type(value = Entry.Pin.class, name = "pin"),
+    @JsonSubTypes.Type(value = Entry.OpenShares.class, name = "open_shares"),
     @JsonSubTypes.Type(value = Entry.Amend.class, name = "amend"),
     @JsonSubTypes.Type(value = Entry.Fence.class, name = "fence"),
     @JsonSubTypes.Type(value = Entry.Seen.class, name = "seen"),
@@ -63,8 +69,26 @@ public sealed interface Entry {
     /** Raises a loan's {@code returned} counter: the borrower decides it, and the owner logs what it heard. */
     record Returned(int resource, int borrower, long total) implements Entry {}
 
-    /** Raises the longest lease that may rest on the owner's loans, which is how long a fence must wait. */
+    /** Raises the longest lease that may rest on the owner's loans, for a fence to outwait. Terms replace it. */
     record LongestLease(int owner, int borrower, long seconds) implements Entry {}
+
+    /** The owner starts the borrower's term anew. */
+    record GrantTerm(int borrower, TermRequest request) implements Entry {}
+
+    /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
+    record WriteOff(int borrower) implements Entry {}
+
+    /** The borrower logs the write-off that it heard of. The counters are by the owner's resources, in order. */
+    record WrittenOff(int owner, long lapses, long lapsedToMs, long[] lent, long[] returned) implements Entry {}
+
+    /** The borrower ends the leases that rest on a term which has run out, but for those pinned past that time. */
+    record TermOver(int owner, long passedMs) implements Entry {}
+
+    /** Reads a lease, once the owners of all that it borrows have granted terms that pin it until then. */
+    record Pin(String id, long untilMs) implements Entry {}
+
+    /** The owner has granted a term that pins these quotas' standing shares under that version of the topology. */
+    record OpenShares(long version, List<Integer> quotas) implements Entry {}
 
     record Amend(ClusterConfig charter) implements Entry {}
 

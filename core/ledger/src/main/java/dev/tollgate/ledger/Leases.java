@@ -10,15 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The live reservations, their deadlines, and the clock that they are counted on. */
 final class Leases {
-    /** A holder's clock may run this much slower than the leader's. */
-    private static final double CLOCK_RATE_ERROR = 0.003;
-
     /** One live reservation. */
     static final class Held {
         final String id;
         final Claims claims;
         private final long lengthMs;
         private long deadlineMs;
+        long pinnedMs;
+        boolean onShare;
         /** Leases with one deadline form a ring, in the order of their scheduling. */
         private Held earlier = this;
 
@@ -34,7 +33,7 @@ final class Leases {
         }
 
         Snapshot.HeldLease stored() {
-            return new Snapshot.HeldLease(id, claims, lengthMs, deadlineMs);
+            return new Snapshot.HeldLease(id, claims, lengthMs, deadlineMs, pinnedMs, onShare);
         }
     }
 
@@ -48,6 +47,8 @@ final class Leases {
         clockMs = snapshot.clockMs();
         for (Snapshot.HeldLease stored : snapshot.leases()) {
             Held held = new Held(stored.id(), stored.claims(), stored.lengthMs());
+            held.pinnedMs = stored.pinnedMs();
+            held.onShare = stored.onShare();
             byId.put(held.id, held);
             schedule(held, stored.deadlineMs());
         }
@@ -78,6 +79,10 @@ final class Leases {
         schedule(held, fullDeadline(held));
     }
 
+    void pin(Held held, long untilMs) {
+        held.pinnedMs = Math.max(held.pinnedMs, Math.min(untilMs, held.deadlineMs));
+    }
+
     void remove(Held held) {
         byId.remove(held.id);
         unschedule(held);
@@ -99,15 +104,20 @@ final class Leases {
 
     /** The next tick may count time from before the holder asked, so one tick is never promised. */
     Lease view(Held held) {
-        long safeMs = (long) (Math.max(0, held.deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - CLOCK_RATE_ERROR));
+        long safeMs =
+                (long) (Math.max(0, held.deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - Ledger.HOLDER_CLOCK_ERROR));
         return new Lease(Lease.State.HELD, safeMs / 1000.0);
     }
 
     List<Snapshot.HeldLease> stored() {
+        return all().stream().map(Held::stored).toList();
+    }
+
+    /** In the order in which they would expire. */
+    List<Held> all() {
         return byDeadline.values().stream()
                 .flatMap(first -> Stream.concat(
                         Stream.of(first), Stream.iterate(first.later, held -> held != first, held -> held.later)))
-                .map(Held::stored)
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
@@ -21,6 +22,9 @@ public final class Ledger {
     /** The most that one tick adds to lease time, so that an outage or a clock jump expires nobody. */
     public static final long MAX_TICK_MS = 250;
 
+    /** A holder's clock may run this much slower than its leader's. */
+    public static final double HOLDER_CLOCK_ERROR = 0.003;
+
     private static final int MAX_EXPIRIES_PER_TICK = 5000;
     private static final Outcome UNKNOWN = new Outcome.Unknown();
 
@@ -28,6 +32,7 @@ public final class Ledger {
     private final EventWriter events;
     private final Accounts accounts;
     private final Leases leases;
+    private final Lapses lapses;
     private long epoch;
     private long batchSeq;
     private List<Decided> released = new ArrayList<>();
@@ -43,6 +48,7 @@ public final class Ledger {
         events = new EventWriter(history, snapshot.tally());
         accounts = new Accounts(snapshot, events);
         leases = new Leases(snapshot);
+        lapses = new Lapses(snapshot.cell(), accounts, leases, held -> release(held, Lease.State.EXPIRED, null));
         epoch = snapshot.epoch();
         batchSeq = snapshot.batchSeq();
         progress = snapshot.progress();
@@ -116,8 +122,23 @@ public final class Ledger {
             return accounts.raiseReturned(returned.resource(), returned.borrower(), returned.total(), leases.clockMs());
         } else if (entry instanceof Entry.LongestLease longest) {
             return accounts.raiseLongestLease(longest.owner(), longest.borrower(), longest.seconds());
+        } else if (entry instanceof Entry.GrantTerm grant) {
+            return lapses.grant(grant.borrower(), grant.request());
+        } else if (entry instanceof Entry.WriteOff writeOff) {
+            return lapses.writeOff(writeOff.borrower());
+        } else if (entry instanceof Entry.WrittenOff heard) {
+            return lapses.hear(heard);
+        } else if (entry instanceof Entry.TermOver over) {
+            return lapses.endTerm(over.owner(), over.passedMs());
+        } else if (entry instanceof Entry.Pin pin) {
+            return pin(pin.id(), pin.untilMs());
+        } else if (entry instanceof Entry.OpenShares open) {
+            return lapses.openShares(open.version(), open.quotas());
         } else if (entry instanceof Entry.Amend amend) {
-            return accounts.amend(amend.charter(), leases.clockMs());
+            Estate before = accounts.estate();
+            Outcome outcome = accounts.amend(amend.charter(), leases.clockMs());
+            lapses.amended(before);
+            return outcome;
         } else if (entry instanceof Entry.Fence fence) {
             return accounts.fence(fence.cell(), leases.clockMs());
         } else if (entry instanceof Entry.SettleSites settled) {
@@ -160,6 +181,7 @@ public final class Ledger {
         accounts.reserve(claims);
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
         held.decided = new Decided(query, admission, null);
+        lapses.restOnShares(held);
         events.write((seq, time) -> new Event.Admit(seq, time, query.id(), query, admission));
         changed.add(held.stored());
         return found(held, true);
@@ -191,6 +213,16 @@ public final class Ledger {
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
+            lapses.restOnShares(held);
+            changed.add(held.stored());
+        }
+        return read(id);
+    }
+
+    private Outcome pin(String id, long untilMs) {
+        Leases.Held held = live(id);
+        if (held != null) {
+            leases.pin(held, untilMs);
             changed.add(held.stored());
         }
         return read(id);
@@ -234,6 +266,7 @@ public final class Ledger {
     private Decided release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
         Decided admitted = decided(held);
         leases.remove(held);
+        lapses.released(held);
         events.write((seq, time) -> new Event.Release(seq, time, held.id, cause, actual));
         accounts.release(held.claims);
         Decided ended = new Decided(admitted.query(), admitted.decision(), cause);

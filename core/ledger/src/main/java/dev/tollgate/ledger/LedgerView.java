@@ -22,6 +22,13 @@ public record LedgerView(
         Custody custody) {
     public static final long NOT_FENCED = -1;
 
+    /** A version that this cell never saw may have raised any capacity, and the next lowered it again. */
+    public static boolean mayBeLowered(int resource, Estate before, Estate after) {
+        return after.charter().version() > before.charter().version() + 1
+                || after.resource(resource).capacity()
+                        < before.resource(resource).capacity();
+    }
+
     /** That of the latest event. */
     public long lastSeq() {
         return tally.events();
@@ -39,6 +46,6 @@ public record LedgerView(
 
     /** Whether a fenced cell's leases have all run out, so that what it borrowed is in nobody's use. */
     public boolean reclaimable(int borrower) {
-        return Accounts.reclaimable(fencedAtMs[borrower], clockMs, loans.longestLeaseS(cell, borrower));
+        return Accounts.reclaimable(fencedAtMs[borrower], clockMs, loans, cell, borrower);
     }
 }

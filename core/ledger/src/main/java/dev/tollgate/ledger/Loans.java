@@ -1,25 +1,33 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Estate;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counters of every loan to or from one cell. All of them only grow. A row is replaced and never changed, so a copy
  * is cheap.
  */
 public final class Loans {
-    /** Leases up to this long may rest on any loan. */
+    /** A holder may be promised this much on a standing share, or on any loan before loans have terms. */
     public static final long USUAL_LEASE_S = 60;
 
     /** The stored form: the counters by resource and borrower, and the longest leases by owner and borrower. */
-    public record Counters(long[][] lent, long[][] returned, long[][] longestLeaseS) {}
+    public record Counters(
+            long[][] lent,
+            long[][] returned,
+            long[][] longestLeaseS,
+            @Nullable Terms terms) {}
 
     private long[][] lent;
     private long[][] returned;
     private long[][] longestLeaseS;
+    private Terms terms;
 
     Loans(Estate estate) {
-        this(new Counters(new long[0][], new long[0][], new long[estate.cellCount()][estate.cellCount()]));
+        this(new Counters(new long[0][], new long[0][], new long[estate.cellCount()][estate.cellCount()], null));
         grow(estate);
     }
 
@@ -27,6 +35,7 @@ public final class Loans {
         lent = counters.lent().clone();
         returned = counters.returned().clone();
         longestLeaseS = counters.longestLeaseS().clone();
+        terms = requireNonNullElse(counters.terms(), Terms.NONE);
     }
 
     public Loans copy() {
@@ -84,8 +93,16 @@ public final class Loans {
         set(longestLeaseS, owner, borrower, seconds);
     }
 
+    public Terms terms() {
+        return terms;
+    }
+
+    void setTerms(Terms changed) {
+        terms = changed;
+    }
+
     Counters counters() {
-        return new Counters(lent, returned, longestLeaseS);
+        return new Counters(lent, returned, longestLeaseS, terms);
     }
 
     private static void set(long[][] table, int row, int column, long value) {

@@ -33,8 +33,13 @@ public record Snapshot(
         custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
     }
 
-    /** One live reservation. */
-    public record HeldLease(String id, Claims claims, long lengthMs, long deadlineMs) {}
+    /**
+     * One live reservation.
+     *
+     * @param pinnedMs the lease time until which the owners of all that it borrows have agreed to leave that out
+     * @param onShare whether its borrowed quotas rest on their standing shares
+     */
+    public record HeldLease(String id, Claims claims, long lengthMs, long deadlineMs, long pinnedMs, boolean onShare) {}
 
     /** That of the latest event. */
     public long lastSeq() {

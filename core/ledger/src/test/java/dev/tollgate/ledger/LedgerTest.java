@@ -145,6 +145,8 @@ class LedgerTest {
 
     @Test
     void aBorrowerStaysWithinItsLoanAndItsLongestLease() {
+        ledger = new Ledger(Snapshot.founding(CHARTER.foundedAt(0), EU), new MemoryHistory());
+        ledger.apply(Batch.opening(1, 0));
         apply(new Entry.Lent(IAD, EU, 3000));
         assertThat(apply(admit("big", "iad", 4, 30))).isInstanceOf(Outcome.Refused.class);
         assertThat(apply(admit("long", "iad", 2, 600))).isInstanceOf(Outcome.Refused.class);

@@ -16,7 +16,7 @@ public final class Estate {
     public static final int NONE = -1;
 
     /** The capacity of a quota that has been lifted: never reached, yet safe to add to. */
-    private static final long UNLIMITED = 1L << 55;
+    public static final long UNLIMITED = 1L << 55;
 
     private static final Pattern CELL_NUMBER = Pattern.compile("0|[1-9][0-9]{0,3}");
 

@@ -34,9 +34,25 @@ public sealed interface Event {
             Lease.State cause,
             @Nullable Actual actual) implements Event {}
 
-    /** Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower. */
-    record Loan(long seq, Instant time, String resource, String owner, String borrower, long lent, long returned)
-            implements Event {}
+    /**
+     * Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower.
+     *
+     * @param lapse set if the owner raised {@code returned}, since the term had run out: which of its write-offs it was
+     */
+    record Loan(
+            long seq,
+            Instant time,
+            String resource,
+            String owner,
+            String borrower,
+            long lent,
+            long returned,
+            @Nullable Long lapse)
+            implements Event {
+        public Loan(long seq, Instant time, String resource, String owner, String borrower, long lent, long returned) {
+            this(seq, time, resource, owner, borrower, lent, returned, null);
+        }
+    }
 
     /** A new capacity of one of this cell's resources is in force. A lower one is, once the resource has drained. */
     record Capacity(long seq, Instant time, String resource, long capacity) implements Event {}

@@ -76,11 +76,10 @@ final class AdmissionCheck {
 
         /** If someone else ended it, at a time unknown on this clock, it counts only as long as it was seen held. */
         void entitle(boolean endedElsewhere) {
-            OptionalLong from =
-                    times(Fact.Seen::showsHeld, Fact.Seen::answeredUs).min();
+            Predicate<Fact.Seen> promises = one -> one.showsHeld() && one.remainingUs() > 0;
+            OptionalLong from = times(promises, Fact.Seen::answeredUs).min();
             if (from.isPresent()) {
-                long until = times(
-                                Fact.Seen::showsHeld, endedElsewhere ? Fact.Seen::sentUs : Fact.Seen::promisedUntilUs)
+                long until = times(promises, endedElsewhere ? Fact.Seen::sentUs : Fact.Seen::promisedUntilUs)
                         .max()
                         .orElseThrow();
                 long givenUp =

@@ -105,8 +105,10 @@ final class Histories {
         String other = owns ? loan.borrower() : loan.owner();
         CellHistory author = cells.get(other);
         CellHistory hearer = cells.get(heard.cell());
-        // An owner takes back a fenced cell's loan on its own word.
+        // An owner takes back a lapsed loan, or a fenced cell's, on its own word. The holders' records judge its
+        // timing.
         if (whyUnread.containsKey(other)
+                || (owns && loan.lapse() != null)
                 || (author == null && source.partial())
                 || (owns && hearer != null && hearer.accounts.hasFenced(other))) {
             return;

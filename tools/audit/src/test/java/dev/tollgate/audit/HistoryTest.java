@@ -45,6 +45,29 @@ class HistoryTest {
     }
 
     @Test
+    void aLoanMayLapseOnlyOnceItsHoldersPromisesHaveRunOut() throws IOException {
+        story.lend("a", 8000, 0);
+        story.admit("west", Fixtures.query("borrowed@b", "a", 8), "a");
+        story.held(Exchange.Op.SUBMIT, "borrowed@b", 0, 10, 30);
+        story.event("east", seq -> new Event.Loan(seq, ANY_TIME, "a", "east", "west", 8000, 8000, 1L));
+        story.admit("own@a", 8);
+        story.held(Exchange.Op.SUBMIT, "own@a", 31_000, 31_010, 30);
+        story.held(Exchange.Op.GET, "borrowed@b", 32_000, 32_010, 0);
+        assertThat(story.violations()).isEmpty();
+        story.held(Exchange.Op.RENEW, "borrowed@b", 33_000, 33_010, 30);
+        assertThat(story.violations()).singleElement().asString().contains("were entitled to 16000 of a");
+    }
+
+    @Test
+    void aBorrowerEndsItsLeasesBeforeItLogsALapse() throws IOException {
+        story.lend("a", 8000, 0);
+        story.admit("west", Fixtures.query("borrowed@b", "a", 8), "a");
+        Fixtures.CELLS.forEach(
+                cell -> story.event(cell, seq -> new Event.Loan(seq, ANY_TIME, "a", "east", "west", 8000, 8000, 1L)));
+        assertThat(story.violations()).singleElement().asString().contains("but has only 0 on loan");
+    }
+
+    @Test
     void anOwnerTakesALoanBackUnaskedOnlyFromAFencedCell() throws IOException {
         story.lend("a", 4000, 0);
         story.loan("east", "a", 4000, 4000);

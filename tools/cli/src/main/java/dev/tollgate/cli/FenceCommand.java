@@ -37,7 +37,7 @@ final class FenceCommand extends ClientCommand {
             }
             out().line(
                             stoppedForGood || cell.fenced()
-                                    ? name + " is fenced. Its loans come back once its longest lease has run out."
+                                    ? name + " is fenced. Its loans come back once its last lease has run out."
                                     : cell.reachable()
                                             ? name + " still answers, so it cannot be fenced."
                                             : "Nothing has changed. If " + name

@@ -76,6 +76,9 @@ final class Chronicle implements Watcher {
         if (event instanceof Event.Reject reject) {
             return "reject " + reject.decision().reason();
         }
+        if (event instanceof Event.Loan loan && loan.lapse() != null) {
+            return "loan lapsed";
+        }
         Object kind = event instanceof Event.Release release
                 ? "release " + release.cause()
                 : event.getClass().getSimpleName();

@@ -28,7 +28,15 @@ public final class Simulation {
     private final Calls calls;
     private final long faultsEndAt;
 
+    private final double longOutages;
+
     public Simulation(long seed) {
+        this(seed, 0.1);
+    }
+
+    /** The second is the chance of an outage that outlasts the loans' term, which takes several times as long to run. */
+    Simulation(long seed, double longOutages) {
+        this.longOutages = longOutages;
         dice = new Dice(seed);
         estate = new RandomEstate(dice);
         world = new World(estate.built(), Policies.named(dice.chance(0.7) ? Policies.DEFAULT : "cheapest"));
@@ -38,6 +46,8 @@ public final class Simulation {
         // Clocks that start close together make one leader's nonces look like another's.
         long spread = dice.chance(0.5) ? 2 * Scheduler.MILLISECOND : 1000 * Scheduler.SECOND;
         world.setClockOrigins(() -> dice.between(-1000, 1000) * spread);
+        // The ends of what leases and loans allow: 0.3% faster than the holders, and 1% apart.
+        world.setClockRates(() -> dice.pick(List.of(0.9931, 1.0, 1.003)));
     }
 
     /** The log gets a line for each committed event. */
@@ -69,6 +79,11 @@ public final class Simulation {
         scheduler.runUntil(faultsEndAt);
         checkRecovery();
         if (operator.reopenSites()) {
+            checkRecovery();
+        }
+        if (dice.chance(longOutages) && new LongOutage(world, dice, calls, elections).strike(operator)) {
+            new EveryQueryEnds(world, calls).await();
+            operator.reopenSites();
             checkRecovery();
         }
         if (dice.chance(0.15) && lostDisks.strike(operator, clients)) {

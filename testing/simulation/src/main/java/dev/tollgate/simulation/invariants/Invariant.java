@@ -10,6 +10,7 @@ public interface Invariant extends Watcher {
         return List.of(
                 new NeverOverbooked(world),
                 new LoansAgree(world),
+                new LoansCoverPromises(world),
                 new OneConfigPerVersion(world),
                 new OldNodesCanRead(),
                 new DecisionsNeverChange(),

@@ -46,7 +46,13 @@ public final class LoansAgree implements Invariant {
             if (!isOwner && loan.lent() > (resource < 0 ? 0 : other.loans().lent(resource, borrower))) {
                 throw new Violation(this, "the borrower counts on more than was lent: " + loan);
             }
+            if (!isOwner
+                    && loan.lapse() != null
+                    && loan.returned() > other.loans().returned(resource, borrower)) {
+                throw new Violation(this, "the borrower logs more than was written off: " + loan);
+            }
             if (isOwner
+                    && loan.lapse() == null
                     && !world.group(borrower).isStopped()
                     && loan.returned() > (resource < 0 ? 0 : other.loans().returned(resource, borrower))) {
                 throw new Violation(this, "the owner counts on more than was returned: " + loan);

@@ -12,6 +12,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
@@ -22,6 +23,7 @@ import dev.tollgate.simulation.invariants.AnsweredOnce;
 import dev.tollgate.simulation.invariants.DecisionsNeverChange;
 import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansAgree;
+import dev.tollgate.simulation.invariants.LoansCoverPromises;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.simulation.invariants.NoGuessing;
 import dev.tollgate.simulation.invariants.OldNodesCanRead;
@@ -39,6 +41,40 @@ class PlantedBugsTest {
     void aBorrowerThatIsToldOfTwiceItsLoan() {
         assertCaught(NeverOverbooked.class, inCounters(news -> news.asOwner().lent(), 2));
         assertCaught(LoansAgree.class, inCounters(news -> news.asOwner().lent(), 2));
+    }
+
+    @Test
+    void anOwnerThatForgetsPins() {
+        assertCaughtInALongOutage(LoansCoverPromises.class, inEntries(entry -> inRequest(entry, 0, false)));
+        assertCaughtInALongOutage(NeverOverbooked.class, inEntries(entry -> inRequest(entry, 0, false)));
+    }
+
+    @Test
+    void anOwnerThatEndsPinsEarly() {
+        assertCaughtInALongOutage(LoansCoverPromises.class, inEntries(entry -> inRequest(entry, 10_000, true)));
+    }
+
+    @Test
+    void aBorrowerThatEndsItsPinnedLeasesToo() {
+        assertCaughtInALongOutage(
+                LeasesHonoured.class,
+                inEntries(entry -> entry instanceof Entry.TermOver over
+                        ? new Entry.TermOver(over.owner(), Long.MAX_VALUE)
+                        : entry));
+    }
+
+    private static Entry inRequest(Entry entry, long earlyMs, boolean keepsPins) {
+        if (!(entry instanceof Entry.GrantTerm grant)) {
+            return entry;
+        }
+        TermRequest asked = grant.request();
+        List<TermRequest.Pin> pins = asked.pins().stream()
+                .filter(pin -> keepsPins)
+                .map(pin -> new TermRequest.Pin(pin.resource(), pin.amount(), pin.untilMs() - earlyMs))
+                .toList();
+        return new Entry.GrantTerm(
+                grant.borrower(),
+                new TermRequest(asked.leader(), asked.stamp(), asked.lapses(), asked.version(), asked.clockMs(), pins));
     }
 
     @Test
@@ -168,14 +204,20 @@ class PlantedBugsTest {
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {
-        assertThat(LongStream.rangeClosed(1, 2000).anyMatch(seed -> catches(seed, checker, bug)))
+        assertThat(LongStream.rangeClosed(1, 2000).anyMatch(seed -> catches(new Simulation(seed), checker, bug)))
                 .as(checker.getSimpleName())
                 .isTrue();
     }
 
-    private static boolean catches(long seed, Class<?> checker, Tampering bug) {
+    private static void assertCaughtInALongOutage(Class<?> checker, Tampering bug) {
+        assertThat(LongStream.rangeClosed(1, 200).anyMatch(seed -> catches(new Simulation(seed, 1), checker, bug)))
+                .as(checker.getSimpleName())
+                .isTrue();
+    }
+
+    private static boolean catches(Simulation simulation, Class<?> checker, Tampering bug) {
         try {
-            new Simulation(seed).runWith(bug, checker);
+            simulation.runWith(bug, checker);
             return false;
         } catch (Violation violation) {
             return violation.checker() == checker;

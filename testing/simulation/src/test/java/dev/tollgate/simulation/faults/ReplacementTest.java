@@ -50,6 +50,18 @@ class ReplacementTest {
     }
 
     @Test
+    void roomAtASiteThatHasJustLostItsCoresIsNotTakenOver() {
+        submit(pinned("old@na0", "eu1", 200));
+        stage.world.setHealthyMillicores(stage.estate.siteIndex("eu1"), 100_000);
+        assertThat(submit(pinned("same@na0", "eu1", 200).withReplaces("old@na0"))
+                        .mayRun())
+                .isFalse();
+        assertThat(submit(pinned("less@na0", "eu1", 100).withReplaces("old@na0"))
+                        .mayRun())
+                .isTrue();
+    }
+
+    @Test
     void ofTwoReplacementsOneIsAdmitted() {
         submit(pinned("old@na0", "na1", 10));
         stage.submit(pinned("a@na0", "na1", 20).withReplaces("old@na0"));

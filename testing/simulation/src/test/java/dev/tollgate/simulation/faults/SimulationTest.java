@@ -24,6 +24,7 @@ class SimulationTest {
                         "election",
                         "fence",
                         "loan",
+                        "loan lapsed",
                         "refused by the ledger",
                         "reject cancelled",
                         "reject no_capacity",

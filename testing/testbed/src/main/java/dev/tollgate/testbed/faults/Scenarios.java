@@ -40,6 +40,16 @@ public final class Scenarios {
                     "lowered",
                     "a lent site shrinks, its owner dies, and the borrower elects a leader",
                     LostLoans::loweredCapacity),
+            new Scenario(
+                    "lost-borrower",
+                    "a region that holds most of the others' cores dies, and returns once its loans have lapsed",
+                    stage -> LostLoans.borrower(stage, true)),
+            new Scenario(
+                    "cut-borrower",
+                    "likewise, but it is only cut off, and clocks run fast or slow",
+                    asked -> asked.withClocks(Clocks.Mode.ALL),
+                    stage -> LostLoans.borrower(stage, false)),
+            new Scenario("lost-quota", "the region that owns a quota dies", LostLoans::quotaOwner),
             new Scenario("fence", "a cell dies with loans, and is fenced", Contention::fence),
             new Scenario("gone-back", "every node is killed, and one cell starts on old disks", Successions::goneBack),
             new Scenario("rebuilt", "a region is destroyed, and rebuilt under a new cell", Successions::rebuilt),

@@ -25,6 +25,7 @@ public final class LeaderProcess {
     private final int replica;
     private final String node;
     private final long epoch;
+    private final double clockRate;
     private final Leader leader;
     private final Queue<Batch> uncommitted = new ArrayDeque<>();
     private final Queue<Runnable> heldInputs = new ArrayDeque<>();
@@ -47,13 +48,9 @@ public final class LeaderProcess {
         scheduler = world.scheduler();
         epoch = opening.epoch();
         clockOffset = world.clockOrigin();
+        clockRate = world.clockRate();
         leader = new Leader(
-                opening,
-                node,
-                id -> group.history().findAsOf(id, historySeq),
-                world.policy(),
-                new Wires(),
-                scheduler.now() + clockOffset);
+                opening, node, id -> group.history().findAsOf(id, historySeq), world.policy(), new Wires(), clock());
     }
 
     public int cell() {
@@ -232,7 +229,7 @@ public final class LeaderProcess {
     }
 
     private long clock() {
-        return scheduler.now() + clockOffset;
+        return (long) (scheduler.now() * clockRate) + clockOffset;
     }
 
     /** Each batch has one of these chains, and commits the oldest, so the log's order holds whatever the delays. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -33,6 +34,7 @@ public final class World {
     private Tampering tampering = Tampering.NONE;
     private Function<ReplicaGroup, LeaderProcess> addressing = ReplicaGroup::leader;
     private LongSupplier clockOrigins = () -> 0;
+    private DoubleSupplier clockRates = () -> 1;
     private StaleFigures staleFigures = new StaleFigures(0);
     private long newsLateness;
 
@@ -106,6 +108,11 @@ public final class World {
         this.clockOrigins = clockOrigins;
     }
 
+    /** How fast each new leader's monotonic clock runs. */
+    public void setClockRates(DoubleSupplier clockRates) {
+        this.clockRates = clockRates;
+    }
+
     public void setHealthyMillicores(int site, long millicores) {
         healthyMillicores[site] = millicores;
     }
@@ -142,6 +149,10 @@ public final class World {
 
     Tampering tampering() {
         return tampering;
+    }
+
+    double clockRate() {
+        return clockRates.getAsDouble();
     }
 
     long clockOrigin() {

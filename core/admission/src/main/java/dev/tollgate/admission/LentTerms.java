@@ -1,0 +1,96 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Loans;
+import dev.tollgate.ledger.TermRequest;
+import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.FeatureLevel;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's side of terms: it grants those that are asked for, and writes off the loans of a borrower that stops asking. */
+final class LentTerms {
+    /** A borrower must log every write-off before it gets a new term, so ending pins must leave it the time to. */
+    private static final long WRITE_OFF_GAP = 5 * Timeline.SECOND;
+
+    private final LeaderContext term;
+    private final ResourceStates stocks;
+    private final LoanCounters counters;
+
+    LentTerms(LeaderContext term) {
+        this.term = term;
+        stocks = term.stocks();
+        counters = new LoanCounters(term);
+    }
+
+    void hear(Peer borrower, @Nullable TermRequest request) {
+        if (request != null
+                && stocks.estate().hasLevel(FeatureLevel.ONE)
+                && (borrower.termProposed == null || request.follows(borrower.termProposed))) {
+            borrower.termProposed = request;
+            boolean returns = lapsed(borrower);
+            term.proposals().add(new Entry.GrantTerm(borrower.cell, request), outcome -> {
+                borrower.urgent = true;
+                if (returns) {
+                    Arrays.stream(owned()).forEach(resource -> stocks.touch(stocks.get(resource)));
+                }
+            });
+        }
+    }
+
+    /** Nothing is lent to a borrower until it has logged the last write-off. */
+    boolean lapsed(Peer borrower) {
+        return stocks.books().loans().terms().lapsed(borrower.cell);
+    }
+
+    Message.@Nullable Grant grantTo(Peer borrower) {
+        Loans loans = stocks.books().loans();
+        Terms.Granted granted = loans.terms().grantedTo(borrower.cell);
+        if (granted == null) {
+            return null;
+        }
+        TermRequest asked = granted.request();
+        return new Message.Grant(
+                new TermRequest(
+                        asked.leader(), asked.stamp(), asked.lapses(), asked.version(), asked.clockMs(), List.of()),
+                granted.lapses(),
+                granted.lapsedToMs(),
+                granted.lapsed()
+                        ? Arrays.stream(owned())
+                                .mapToLong(resource -> loans.returned(resource, borrower.cell))
+                                .toArray()
+                        : null);
+    }
+
+    /** Returns whether anything is out that can lapse, for which lease time must run. */
+    boolean sweep(Peer borrower) {
+        Terms.Granted granted = stocks.books().loans().terms().grantedTo(borrower.cell);
+        if (granted == null) {
+            return false;
+        }
+        long clockMs = stocks.books().clockMs();
+        if (granted.remainingMs(clockMs) == 0
+                && term.time().now() - borrower.writtenOffAt >= WRITE_OFF_GAP
+                && holdsMoreThan(granted.pinned(clockMs), borrower)) {
+            borrower.writtenOffAt = term.time().now();
+            counters.writeOff(new Entry.WriteOff(borrower.cell), stocks.cell(), borrower, () -> {});
+        }
+        return holdsMoreThan(granted.standing(), borrower);
+    }
+
+    private boolean holdsMoreThan(Map<Integer, Long> amounts, Peer borrower) {
+        for (int resource : owned()) {
+            long outstanding = stocks.books().loans().outstanding(resource, borrower.cell);
+            if (outstanding > 0 && outstanding > amounts.getOrDefault(resource, 0L)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int[] owned() {
+        return stocks.ownedBy(stocks.cell());
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tollgate.ledger;
+
+import java.util.List;
+
+/**
+ * A borrower's request that an owner leave its loans alone for another {@link Terms#TERM_MS}. It says all that must stay
+ * out for longer, so it replaces every earlier request. A stored format.
+ *
+ * @param leader the epoch of the leader that asks. With {@code stamp}, it orders the requests.
+ * @param lapses how many of the owner's write-offs the borrower has logged
+ * @param version of the topology from which the standing shares among the pins follow
+ * @param clockMs the borrower's lease time
+ */
+public record TermRequest(long leader, long stamp, long lapses, long version, long clockMs, List<Pin> pins) {
+    /** The end of a quota's standing share. */
+    public static final long FOR_EVER = Long.MAX_VALUE;
+
+    /** So much of a resource stays out until that time of the borrower's lease clock. */
+    public record Pin(int resource, long amount, long untilMs) {}
+
+    public boolean follows(TermRequest other) {
+        return leader > other.leader || (leader == other.leader && stamp > other.stamp);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tollgate.ledger;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For how long the loans to and from one cell are safe from lapsing. A stored format, and never changed in place.
+ *
+ * @param granted by borrower. The loans of one that has never asked do not lapse: it may run the first release.
+ * @param lapsesHeard by owner, how many of its write-offs this cell has logged
+ * @param shares by borrowed quota
+ */
+public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHeard, Map<Integer, Share> shares) {
+    /** Outlasts any election or restart of the owner, and still gives the room back within two minutes. */
+    public static final long TERM_MS = 90_000;
+
+    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of());
+
+    /** The owner's clock may run this much faster than the borrower's. */
+    private static final double CLOCK_RATE_ERROR = 0.01;
+
+    /** For the ticks that count time from before a request, and for a few jumps of a leader's clock. */
+    public static final long MARGIN_MS = 5 * Ledger.MAX_TICK_MS;
+
+    /**
+     * The owner's record of one borrower.
+     *
+     * @param atMs the owner's lease time when it logged the request
+     * @param lapses how many write-offs it has logged
+     * @param lapsedToMs the {@link #surelyPassedMs} of the last one
+     */
+    public record Granted(TermRequest request, long atMs, long lapses, long lapsedToMs) {
+        /** Whether the borrower has yet to say that it has logged the last write-off. */
+        public boolean lapsed() {
+            return lapses != request.lapses();
+        }
+
+        /** No promise that rests on a term or pin up to this time of the borrower's clock can still be running. */
+        long surelyPassedMs(long clockMs) {
+            return request.clockMs() + (long) ((clockMs - atMs) / (1 + CLOCK_RATE_ERROR)) - MARGIN_MS;
+        }
+
+        /** Lease time until the term runs out, or 0. */
+        public long remainingMs(long clockMs) {
+            return Math.max(0, request.clockMs() + TERM_MS - surelyPassedMs(clockMs));
+        }
+
+        /** By resource, what must stay out once the term has run out. */
+        public Map<Integer, Long> pinned(long clockMs) {
+            return pinnedPast(surelyPassedMs(clockMs));
+        }
+
+        /** By quota, what never lapses. */
+        public Map<Integer, Long> standing() {
+            return pinnedPast(TermRequest.FOR_EVER - 1);
+        }
+
+        private Map<Integer, Long> pinnedPast(long passedMs) {
+            Map<Integer, Long> pinned = new HashMap<>();
+            for (TermRequest.Pin pin : request.pins()) {
+                if (pin.untilMs() > passedMs) {
+                    pinned.merge(pin.resource(), pin.amount(), Long::sum);
+                }
+            }
+            return pinned;
+        }
+
+        /** Whether the term and all pins have run out, which leaves only standing shares. */
+        boolean over(long clockMs) {
+            return remainingMs(clockMs) == 0 && pinned(clockMs).equals(standing());
+        }
+    }
+
+    /**
+     * The part of a borrowed quota that never lapses, so that the tenant keeps it through the owner's loss.
+     *
+     * @param open how much leases may rest on it. A lowered quota closes it until the owner has agreed to the new share.
+     * @param claimed what the owner must keep out, which is more while leases rest on an earlier share
+     */
+    public record Share(long open, long claimed) {
+        static final Share NONE = new Share(0, 0);
+    }
+
+    /** Half, so that the loss of any one cell leaves the other half. */
+    public static long standingShare(Resource resource) {
+        return resource.kind() == Resource.Kind.QUOTA && resource.capacity() != Estate.UNLIMITED
+                ? resource.capacity() / 2
+                : 0;
+    }
+
+    public @Nullable Granted grantedTo(int borrower) {
+        return granted.get(borrower);
+    }
+
+    public boolean lapsed(int borrower) {
+        Granted term = grantedTo(borrower);
+        return term != null && term.lapsed();
+    }
+
+    public long lapsesHeardFrom(int owner) {
+        return lapsesHeard.getOrDefault(owner, 0L);
+    }
+
+    public Share share(int resource) {
+        return shares.getOrDefault(resource, Share.NONE);
+    }
+
+    Terms granting(int borrower, Granted term) {
+        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares);
+    }
+
+    Terms hearing(int owner, long lapses) {
+        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares);
+    }
+
+    Terms sharing(Map<Integer, Share> changed) {
+        return new Terms(granted, lapsesHeard, with(shares, changed));
+    }
+
+    private static <V> Map<Integer, V> with(Map<Integer, V> map, Map<Integer, V> changes) {
+        Map<Integer, V> changed = new TreeMap<>(map);
+        changed.putAll(changes);
+        return changed;
+    }
+}
