@@ -53,3 +53,11 @@ for one bad file, since replicas share no files.
 | 10.2 GB | 72.0 s | 1.00 | 1.00 | 15.8 s | 3.8 s | 71 MB |
 
 No call failed and no lease was lost. The slowest wait was 4.3 s, at the site that was cut off.
+
+That drill was too gentle. Its small form also passed on the release, because a cut of 4 s is within both transfers' timeouts, so nothing
+ever had to resume. Now the follower is killed during the first cut, and the second lasts 22 s. On the release, with 0.3 GB and 256 MB heaps,
+a replica dies. With five replicas, at a load average of 55 to 130:
+
+| history | refill, with the cuts | bytes sent for each stored | disk afterwards | backup | restore | live heap | restart of the cell |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10.3 GB | 96 s | 1.01 | 1.00 | 18.3 s | 4.3 s | 66 MB | 13 s |
