@@ -8,10 +8,13 @@ import dev.tollgate.analysis.report.Scenario;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.DecisionFile;
+import dev.tollgate.replay.Loss;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
@@ -50,6 +53,25 @@ final class ReplayCommand implements Callable<Integer> {
     @Option(names = "--cells", paramLabel = "N", description = "How many cells, if not one for each region.")
     @Nullable
     Integer cells;
+
+    @Option(
+            names = "--lose",
+            split = ",",
+            paramLabel = "NAME@AT+S",
+            description = "Crashes a site or region for S seconds.")
+    List<String> lost = List.of();
+
+    @Option(names = "--cut", split = ",", paramLabel = "NAME@AT+S", description = "Cuts one off from the rest instead.")
+    List<String> cut = List.of();
+
+    @Option(names = "--immortal-cells", description = "No crash takes a replica: the ideal to compare with.")
+    boolean immortalCells;
+
+    @Option(
+            names = "--feature-level",
+            paramLabel = "N",
+            description = "0 for the first release's loans, which never lapse.")
+    int featureLevel = FeatureLevel.LATEST;
 
     @Option(names = "--report", paramLabel = "FILE", description = "Gets a web page that compares policies.")
     @Nullable
@@ -111,7 +133,21 @@ final class ReplayCommand implements Callable<Integer> {
     }
 
     private ReplayOptions options(String name) {
-        return ReplayOptions.of(Policies.named(name)).withCells(cells);
+        List<Loss> losses = Stream.concat(
+                        lost.stream().map(text -> Loss.parse(text, true)),
+                        cut.stream().map(text -> Loss.parse(text, false)))
+                .toList();
+        if (report != null && !losses.isEmpty()) {
+            throw new InvalidInputException("--report", "compares with a bound that knows of no losses. Leave it out.");
+        }
+        if (featureLevel < 0 || featureLevel > FeatureLevel.LATEST) {
+            throw new InvalidInputException(
+                    "--feature-level", "is " + featureLevel + ". Give 0 to " + FeatureLevel.LATEST + ".");
+        }
+        return ReplayOptions.of(Policies.named(name))
+                .withCells(cells)
+                .withLosses(losses, immortalCells)
+                .withFeatureLevel(featureLevel);
     }
 
     private static ReplayObserver withProgress(ReplayObserver file) {

@@ -18,7 +18,10 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,10 +39,16 @@ public final class Replay {
 
     private static final long ELECTION = 2 * Scheduler.SECOND;
 
+    /** How long past its max_wait_s a client asks a cell that does not answer. */
+    private static final long PATIENCE = 30 * Scheduler.SECOND;
+
+    private record Fault(double atS, Runnable strike) {}
+
     private final Estate estate;
     private final World world;
     private final Scheduler scheduler;
-    private final ReplayOptions options;
+    private final Outages outages;
+    private final Deque<Fault> faults = new ArrayDeque<>();
     private final ReplayObserver observer;
     private final Tally tally = new Tally();
     private final Set<String> ids = new HashSet<>();
@@ -50,14 +59,13 @@ public final class Replay {
     /** The trace's time less the cluster's. */
     private long skipped;
 
-    private boolean failedOver;
-
     private Replay(Topology topology, ReplayOptions options, ReplayObserver observer) {
-        this.options = options;
         this.observer = observer;
         estate = new Estate(options.charter(topology));
         world = new World(estate, options.policy());
         scheduler = world.scheduler();
+        outages = new Outages(world, options);
+        schedule(options);
         world.setNewsDelay(Scheduler.micros(options.newsDelayS()));
         world.found(estate.charter(), new Recorder());
         scheduler.runUntil(WARM_UP + Scheduler.micros(options.newsDelayS()));
@@ -100,6 +108,18 @@ public final class Replay {
         });
     }
 
+    private void schedule(ReplayOptions options) {
+        List<Fault> all = new ArrayList<>();
+        if (options.failoverAtS() != null) {
+            all.add(new Fault(options.failoverAtS(), this::failOver));
+        }
+        for (Loss loss : options.losses()) {
+            all.add(new Fault(loss.atS(), () -> outages.begin(loss)));
+            all.add(new Fault(loss.atS() + loss.forS(), () -> outages.end(loss)));
+        }
+        all.stream().sorted(Comparator.comparingDouble(Fault::atS)).forEach(faults::add);
+    }
+
     private void offer(TraceLine line) {
         checkSites(line.query(), estate);
         checkNew(line.query(), ids);
@@ -107,15 +127,33 @@ public final class Replay {
         if (ids.size() == 1) {
             skipped = arrival - scheduler.now();
         }
-        Double failoverAtS = options.failoverAtS();
-        if (failoverAtS != null && failoverAtS <= line.atS() && !failedOver) {
-            runTo(Scheduler.micros(failoverAtS));
-            failOver();
+        while (!faults.isEmpty() && faults.element().atS() <= line.atS()) {
+            runTo(Scheduler.micros(faults.element().atS()));
+            faults.remove().strike().run();
         }
         runTo(arrival);
-        Submitter submitter = new Submitter(world, line);
+        Submitter submitter = new Submitter(world, outages, tally, line);
+        if (!submitter.alive()) {
+            tally.addFromLostSite();
+            return;
+        }
         undecided.put(line.query().id(), submitter);
         submitter.submit();
+        if (outages.any()) {
+            scheduler.after(Scheduler.micros(line.query().maxWaitS()) + PATIENCE, () -> giveUp(line));
+        }
+    }
+
+    /** A query that gets no answer counts as refused, unless its client has died. */
+    private void giveUp(TraceLine line) {
+        String id = line.query().id();
+        Submitter submitter = undecided.remove(id);
+        if (submitter != null && submitter.alive()) {
+            submitter.giveUp();
+            tally.add(line, new Decision.Rejection(id, "unanswered", true, null, List.of(), ""), traceTimeS());
+        } else if (submitter != null) {
+            tally.addFromLostSite();
+        }
     }
 
     private static void checkSites(Query query, Estate estate) {
@@ -146,7 +184,6 @@ public final class Replay {
     }
 
     private void failOver() {
-        failedOver = true;
         for (ReplicaGroup group : world.groups()) {
             group.leader().resign();
             scheduler.after(ELECTION, () -> group.elect(0, 0));
@@ -185,14 +222,18 @@ public final class Replay {
                 decided(reject.decision());
             } else if (event instanceof Event.Release release) {
                 running--;
-                if (release.cause() == Lease.State.EXPIRED) {
+                if (release.cause() == Lease.State.EXPIRED && !outages.any()) {
                     tally.addLostLease();
                 }
             }
         }
 
         private void decided(Decision decision) {
-            Submitter submitter = requireNonNull(undecided.remove(decision.id()), "an ID was decided twice");
+            Submitter submitter = undecided.remove(decision.id());
+            if (submitter == null && outages.any()) {
+                return;
+            }
+            requireNonNull(submitter, "an ID was decided twice");
             submitter.noteDecided();
             tally.add(submitter.line(), decision, traceTimeS());
             observer.decided(submitter.line(), decision, traceTimeS());

@@ -2,8 +2,10 @@ package dev.tollgate.replay;
 
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Policy;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,33 +14,50 @@ import org.jspecify.annotations.Nullable;
  * @param cells null for one in each region
  * @param newsDelayS added to the network's delay for the fills and prices that cells tell each other, but not for loans
  * @param failoverAtS the trace's time at which every cell loses its leader
+ * @param immortalCells whether replicas step aside from a crash, which gives the ideal to compare real cells with
  */
 public record ReplayOptions(
         Policy policy,
         @Nullable Integer cells,
         double newsDelayS,
-        @Nullable Double failoverAtS) {
+        @Nullable Double failoverAtS,
+        List<Loss> losses,
+        boolean immortalCells,
+        int featureLevel) {
     private static final int REPLICAS = 3;
 
     public static ReplayOptions of(Policy policy) {
-        return new ReplayOptions(policy, null, 0, null);
+        return new ReplayOptions(policy, null, 0, null, List.of(), false, FeatureLevel.LATEST);
     }
 
     public ReplayOptions withCells(@Nullable Integer count) {
-        return new ReplayOptions(policy, count, newsDelayS, failoverAtS);
+        return new ReplayOptions(policy, count, newsDelayS, failoverAtS, losses, immortalCells, featureLevel);
     }
 
     public ReplayOptions withNewsDelayS(double seconds) {
-        return new ReplayOptions(policy, cells, seconds, failoverAtS);
+        return new ReplayOptions(policy, cells, seconds, failoverAtS, losses, immortalCells, featureLevel);
     }
 
     public ReplayOptions withFailoverAtS(double atS) {
-        return new ReplayOptions(policy, cells, newsDelayS, atS);
+        return new ReplayOptions(policy, cells, newsDelayS, atS, losses, immortalCells, featureLevel);
     }
 
+    public ReplayOptions withLosses(List<Loss> all, boolean sparingCells) {
+        return new ReplayOptions(policy, cells, newsDelayS, failoverAtS, List.copyOf(all), sparingCells, featureLevel);
+    }
+
+    public ReplayOptions withFeatureLevel(int level) {
+        return new ReplayOptions(policy, cells, newsDelayS, failoverAtS, losses, immortalCells, level);
+    }
+
+    /** With losses the number of replicas matters, so it is a real cluster's. */
     ClusterConfig charter(Topology topology) {
-        return cells == null
-                ? ClusterConfig.found(topology)
-                : ClusterConfig.found(topology, CellLayout.of(topology, cells, REPLICAS));
+        Integer replicas = losses.isEmpty() ? Integer.valueOf(REPLICAS) : null;
+        return ClusterConfig.found(
+                        topology,
+                        cells == null
+                                ? CellLayout.byRegion(topology, replicas)
+                                : CellLayout.of(topology, cells, replicas))
+                .foundedAt(featureLevel);
     }
 }

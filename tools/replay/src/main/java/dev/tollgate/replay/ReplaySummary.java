@@ -11,7 +11,9 @@ import java.util.Map;
  * @param largestAdmittedPercent among the 1% of queries with the most work
  * @param usd the admitted queries' transfer bill
  * @param reasons how many were rejected for each reason
- * @param leasesLost leases that expired under a running query, which takes round trips as long as the lease
+ * @param leasesLost leases that ran out under a running query whose client lived
+ * @param interrupted running queries that were stopped, since a site or link of their placement was down
+ * @param fromLostSites queries that are in no other figure, since their client's site was down
  */
 public record ReplaySummary(
         long queries,
@@ -23,14 +25,18 @@ public record ReplaySummary(
         double medianWaitS,
         double p99WaitS,
         Map<String, Long> reasons,
-        long leasesLost) {
+        long leasesLost,
+        long interrupted,
+        long fromLostSites) {
 
     /** For people. */
     public String describe() {
         if (queries == 0) {
             return "The trace has no queries.%n".formatted();
         }
-        String lost = leasesLost == 0 ? "" : "lost      %,d leases, too short for their renewals to arrive%n";
+        String lost = (leasesLost == 0 ? "" : "lost      %10$,d leases, which could not be renewed in time%n")
+                + (interrupted == 0 ? "" : "stopped   %11$,d running queries whose placement was down%n")
+                + (fromLostSites == 0 ? "" : "left out  %12$,d queries of sites that were down%n");
         return String.format(
                 Locale.ROOT,
                 "admitted  %,d of %,d queries, %.2f%% of the work, %.1f%% of the largest 1%%%n"
@@ -47,6 +53,8 @@ public record ReplaySummary(
                 usd,
                 medianWaitS,
                 p99WaitS,
-                leasesLost);
+                leasesLost,
+                interrupted,
+                fromLostSites);
     }
 }

@@ -1,63 +1,92 @@
 package dev.tollgate.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/** The client of one trace line. It submits until it has a decision, renews while the query runs, and completes. */
+/**
+ * The client of one trace line. It submits until it has a decision, renews while the query runs, and completes. It stops
+ * the query once it is told that the placement is down, or its lease cannot be relied on. It dies with its site.
+ */
 final class Submitter {
     private static final long SUBMIT_TIMEOUT_MS = 10_000;
     private static final long RETRY_DELAY = 100 * Scheduler.MILLISECOND;
+    private static final long RESEND_DELAY = 2 * Scheduler.SECOND;
     private static final int RENEWALS_PER_LEASE = 3;
 
     private final World world;
+    private final Scheduler scheduler;
+    private final Outages outages;
+    private final Tally tally;
     private final TraceLine line;
     private final Query query;
     private final int home;
     private final int site;
+    private final int crashesAtStart;
     private long decidedAt;
-    private boolean completed;
+    private long promisedUntil;
+    private boolean stopped;
 
-    Submitter(World world, TraceLine line) {
+    Submitter(World world, Outages outages, Tally tally, TraceLine line) {
         this.world = world;
+        this.outages = outages;
+        this.tally = tally;
         this.line = line;
+        scheduler = world.scheduler();
         query = line.query();
         Estate estate = world.network().estate();
         home = estate.homeOf(query.id());
         String named = QueryId.siteOf(query.id());
         String origin = named != null ? named : query.resultSite();
         site = origin != null ? estate.siteIndex(origin) : world.group(home).siteOf(0);
+        crashesAtStart = outages.crashesOf(site);
     }
 
     TraceLine line() {
         return line;
     }
 
+    boolean alive() {
+        return !world.network().isDown(site) && outages.crashesOf(site) == crashesAtStart;
+    }
+
     /** The running time counts from here, though the answer is still on its way. */
     void noteDecided() {
-        decidedAt = world.scheduler().now();
+        decidedAt = scheduler.now();
+    }
+
+    void giveUp() {
+        stopped = true;
     }
 
     void submit() {
-        world.ask(site, home, new Request.Submit(query, SUBMIT_TIMEOUT_MS), this::submitted);
+        call(new Request.Submit(query, SUBMIT_TIMEOUT_MS), () -> !stopped, this::submitted);
     }
 
     private void submitted(Answer answer) {
         if (answer instanceof Answer.Recorded recorded) {
             if (recorded.record().mayRun()) {
+                promisedUntil =
+                        scheduler.now() + Scheduler.micros(leaseOf(recorded).remainingS());
                 runFrom(decidedAt);
-            } else {
+            } else if (recorded.record().lease() == null) {
                 forget();
             }
         } else if (answer instanceof Answer.Pending) {
             submit();
-        } else if (answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded) {
-            world.scheduler().after(RETRY_DELAY, this::submit);
+        } else if (answer instanceof Answer.Invalid invalid) {
+            throw new InvalidInputException("query." + invalid.field(), "of " + query.id() + " " + invalid.problem());
         } else {
             throw new IllegalStateException("The submit of " + query.id() + " was answered with " + answer);
         }
@@ -66,37 +95,72 @@ final class Submitter {
     private void runFrom(long renewedAt) {
         long endsAt = decidedAt + (long) Math.ceil(line.runsS() * Scheduler.SECOND);
         long renewAt = renewedAt + Scheduler.micros(query.leaseS()) / RENEWALS_PER_LEASE;
-        if (endsAt <= renewAt) {
-            world.scheduler().at(endsAt, this::complete);
-        } else {
-            world.scheduler().at(renewAt, () -> {
+        scheduler.at(Math.min(endsAt, renewAt), () -> {
+            if (stopped || !alive()) {
+                return;
+            }
+            if (outages.any() && scheduler.now() > promisedUntil) {
+                tally.addLostLease();
+                complete();
+            } else if (endsAt <= renewAt) {
+                complete();
+            } else {
                 renew();
                 runFrom(renewAt);
-            });
-        }
+            }
+        });
     }
 
     private void renew() {
-        world.ask(site, home, new Request.Renew(query.id()), answer -> {
-            if (!completed && (answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded)) {
-                world.scheduler().after(RETRY_DELAY, this::renew);
+        long askedAt = scheduler.now();
+        call(new Request.Renew(query.id()), () -> !stopped, answer -> {
+            if (answer instanceof Answer.Recorded recorded) {
+                promisedUntil = Math.max(
+                        promisedUntil,
+                        askedAt + Scheduler.micros(leaseOf(recorded).remainingS()));
+                if (!leaseOf(recorded).down().isEmpty()) {
+                    tally.addInterrupted();
+                    complete();
+                }
             }
         });
     }
 
     private void complete() {
-        completed = true;
-        world.ask(site, home, new Request.Complete(query.id(), null), answer -> {
-            if (answer instanceof Answer.Recorded) {
-                forget();
-            } else {
-                world.scheduler().after(RETRY_DELAY, this::complete);
-            }
-        });
+        stopped = true;
+        call(new Request.Complete(query.id(), null), () -> true, answer -> forget());
     }
 
-    /** A trace's IDs are unique, so memory follows the running queries and not the length of the trace. */
+    /** Sends the request until it has an answer that says something, for as long as one is wanted. */
+    private void call(Request request, BooleanSupplier wanted, Consumer<Answer> then) {
+        boolean[] superseded = {false};
+        Runnable again = () -> {
+            if (!superseded[0] && alive() && wanted.getAsBoolean()) {
+                superseded[0] = true;
+                call(request, wanted, then);
+            }
+        };
+        world.ask(site, home, request, answer -> {
+            if (answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded) {
+                scheduler.after(RETRY_DELAY, again);
+            } else if (!superseded[0] && alive() && wanted.getAsBoolean()) {
+                superseded[0] = true;
+                then.accept(answer);
+            }
+        });
+        if (outages.any()) {
+            scheduler.after(RESEND_DELAY, again);
+        }
+    }
+
+    /** A trace's IDs are unique, so memory follows the running queries. With losses, a resent submit may still come. */
     private void forget() {
-        world.group(home).forget(query.id());
+        if (!outages.any()) {
+            world.group(home).forget(query.id());
+        }
+    }
+
+    private static Lease leaseOf(Answer.Recorded held) {
+        return requireNonNull(held.record().lease());
     }
 }

@@ -17,6 +17,8 @@ final class Tally {
     private final Map<String, Long> reasons = new TreeMap<>();
     private double usd;
     private long leasesLost;
+    private long interrupted;
+    private long fromLostSites;
 
     void add(TraceLine line, Decision decision, double atS) {
         if (decision instanceof Decision.Admission admission) {
@@ -30,6 +32,14 @@ final class Tally {
 
     void addLostLease() {
         leasesLost++;
+    }
+
+    void addInterrupted() {
+        interrupted++;
+    }
+
+    void addFromLostSite() {
+        fromLostSites++;
     }
 
     ReplaySummary summary() {
@@ -48,7 +58,9 @@ final class Tally {
                 quantile(waits, 0.5),
                 quantile(waits, 0.99),
                 reasons,
-                leasesLost);
+                leasesLost,
+                interrupted,
+                fromLostSites);
     }
 
     private static double admittedPercent(List<Row> rows, ToDoubleFunction<Row> weight) {

@@ -43,7 +43,7 @@ class ReportTest {
         recording.sampled(10.7, holding(6000));
 
         Bound bound = new Bound(2, 4, 4, 0, 0, 1, List.of());
-        ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, Map.of(), 0);
+        ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, Map.of(), 0, 0, 0);
         List<Recording.Run> runs = List.of(recording.finish("p", summary, 0));
         String html = new Report(MARKUP, periods, runs, "p", List.of(), List.of(), bound).html();
 

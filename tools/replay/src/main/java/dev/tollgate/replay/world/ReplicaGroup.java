@@ -63,6 +63,11 @@ public final class ReplicaGroup {
         return replicaSites[replica];
     }
 
+    /** At once, and with all that it holds, as no real replica can. */
+    public void moveReplica(int replica, int site) {
+        replicaSites[replica] = site;
+    }
+
     /** As committed. */
     public LedgerView books() {
         return books;
