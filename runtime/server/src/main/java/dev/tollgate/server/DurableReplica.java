@@ -1,5 +1,12 @@
 package dev.tollgate.server;
 
+import static java.util.Objects.requireNonNull;
+import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.server.usage.UsageIndex;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -19,15 +26,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The real replica, with its log on disk, as a node uses it. */
 public final class DurableReplica implements LocalReplica {
-    private final Replica replica;
+    private static final Duration USAGE_PATIENCE = Duration.ofSeconds(2);
 
-    private DurableReplica(Replica replica) {
+    private final Replica replica;
+    private final UsageIndex usage;
+
+    private DurableReplica(NodeConfig config, Replica replica) {
         this.replica = replica;
+        usage = new UsageIndex(Path.of(requireNonNull(config.dataDir()), "usage"), replica::events, UsageIndex.BLOCK_EVENTS);
+        usage.start(() -> replica.obstacle() == null);
     }
 
     /** {@code configFolder} is where a founding ticket would be. */
     public static Node.ReplicaStarter deciding(Policy policy, Path configFolder) {
-        return (config, switchboard) -> new DurableReplica(Replica.start(
+        return (config, switchboard) -> new DurableReplica(config, Replica.start(
                 config, FoundingTicket.of(configFolder, config.name()), policy, new Through(switchboard)));
     }
 
@@ -62,6 +74,11 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
+    public @Nullable Usage usage(Instant from, Instant to) throws IOException {
+        return usage.sum(from, to, USAGE_PATIENCE);
+    }
+
+    @Override
     public Position committed() {
         return replica.committed();
     }
@@ -89,6 +106,7 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public void close() {
         replica.close();
+        usage.close();
     }
 
     private record Through(Switchboard switchboard) implements Replica.Network {

@@ -17,7 +17,14 @@ record CellHistories(TollgateClient client, List<String> leftOut, Terminal messa
     private static final int PAGE = 5000;
 
     void forEachCell(Consumer<CellView> read) {
-        for (CellView cell : await(client.capacity()).cells()) {
+        forEachCell(cell -> {}, read);
+    }
+
+    /** Every cell is started before any is read. */
+    void forEachCell(Consumer<CellView> start, Consumer<CellView> read) {
+        List<CellView> cells = await(client.capacity()).cells();
+        cells.stream().filter(cell -> !leftOut.contains(cell.name())).forEach(start);
+        for (CellView cell : cells) {
             try {
                 if (leftOut.contains(cell.name())) {
                     messages.line("Leaving out the queries of " + cell.name() + ".");

@@ -1,8 +1,17 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.analysis.usage.Grouping;
-import dev.tollgate.analysis.usage.Usage;
-import dev.tollgate.analysis.usage.UsageRow;
+import static java.util.Objects.requireNonNull;
+import static dev.tollgate.client.BlockingClient.await;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.model.CapacityView.CellView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.analysis.usage.UsageText;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Json;
@@ -57,9 +66,18 @@ final class UsageCommand extends ClientCommand {
         Usage usage = new Usage(start, end);
         try (TollgateClient client = connect()) {
             CellHistories cells = new CellHistories(client, range.leftOut, err());
-            cells.forEachCell(cell -> {
-                cells.read(cell, 0, cells.lastSeqBefore(cell, end), usage::add);
-                usage.endHistory();
+            Map<String, CompletableFuture<Usage.Rows>> asked = new HashMap<>();
+            cells.forEachCell(cell -> asked.put(cell.name(), ask(client, cell, start, end)), cell -> {
+                try {
+                    awaitSums(requireNonNull(asked.get(cell.name())), () -> ask(client, cell, start, end)).forEach(usage::add);
+                } catch (TollgateException fault) {
+                    if (fault.status() != 404) {
+                        throw fault;
+                    }
+                    // Until every node is upgraded, the cells give only their events.
+                    cells.read(cell, 0, cells.lastSeqBefore(cell, end), usage::add);
+                    usage.endHistory();
+                }
             });
         }
         String text = text(usage, start, end);
@@ -70,6 +88,26 @@ final class UsageCommand extends ClientCommand {
             Files.writeString(file, csv ? "\uFEFF" + text : text); // Without the mark, Excel misreads UTF-8.
         }
         return 0;
+    }
+
+    private CompletableFuture<Usage.Rows> ask(TollgateClient client, CellView cell, Instant start, Instant end) {
+        String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
+        String path = "/v1/usage?cell=" + cell.name() + "&from=" + start + "&to=" + end + "&by=" + groups;
+        return client.request("GET", path, null, Usage.Rows.class);
+    }
+
+    /** A replica with a new disk, or an older release's, needs a while for a long history. */
+    private List<UsageRow> awaitSums(CompletableFuture<Usage.Rows> first, Supplier<CompletableFuture<Usage.Rows>> again) {
+        for (CompletableFuture<Usage.Rows> sums = first; ; sums = again.get()) {
+            try {
+                return await(sums).rows();
+            } catch (TollgateException fault) {
+                if (fault.status() != 429) {
+                    throw fault;
+                }
+                err().line(String.valueOf(fault.getMessage()));
+            }
+        }
     }
 
     private String text(Usage usage, Instant start, Instant end) throws IOException {

@@ -1,5 +1,13 @@
 package dev.tollgate.server.http;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.model.FeatureLevel;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
+import java.util.stream.Stream;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
@@ -35,6 +43,7 @@ final class EstateEndpoints {
         return List.of(
                 new Endpoint("GET", "/v1/capacity", Gate.Access.ANY_TOKEN, 0, this::capacity),
                 new Endpoint("GET", "/v1/events", Gate.Access.EVENTS, 0, this::events).taking("cell", "after", "limit"),
+                new Endpoint("GET", "/v1/usage", Gate.Access.EVENTS, 0, this::usage).taking("cell", "from", "to", "by"),
                 new Endpoint("GET", "/v1/topology", Gate.Access.ANY_TOKEN, 0, this::topology),
                 new Endpoint("PUT", "/v1/topology", Gate.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
                         .taking("base_version"),
@@ -62,13 +71,42 @@ final class EstateEndpoints {
     }
 
     private void readEvents(Exchange exchange) {
-        String named = exchange.text("cell");
-        int cell = named == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(named);
         long limit = exchange.count("limit", Limits.DEFAULT_PAGE_EVENTS);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0, which would look like the end. Give 1 or more.");
         }
-        var range = new Envelope.EventRange(exchange.count("after", 0), (int) Math.min(limit, Limits.PAGE_EVENTS));
+        read(exchange, new Envelope.EventRange(exchange.count("after", 0), (int) Math.min(limit, Limits.PAGE_EVENTS)));
+    }
+
+    private void usage(Exchange exchange) {
+        if (!cluster.estate().hasLevel(FeatureLevel.ONE)) {
+            throw new Refusal(404, "", "This path is served once every node is upgraded. Sum up /v1/events until then.");
+        }
+        Instant from = time(exchange, "from", Instant.EPOCH);
+        Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
+        if (!from.isBefore(to)) {
+            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
+        }
+        List<Grouping> by = Stream.of(requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
+                .map(Grouping::named)
+                .distinct()
+                .toList();
+        var range = new Envelope.EventRange(0, 0, new Envelope.UsageRange(from, to, by));
+        withCell(exchange, exchange.text("cell"), () -> read(exchange, range));
+    }
+
+    private static Instant time(Exchange exchange, String name, Instant ifAbsent) {
+        String text = exchange.text(name);
+        try {
+            return text == null ? ifAbsent : Instant.parse(text);
+        } catch (DateTimeParseException fault) {
+            throw new InvalidInputException(name, "has the wrong form. Give a time such as 2026-03-01T09:00:00Z.");
+        }
+    }
+
+    private void read(Exchange exchange, Envelope.EventRange range) {
+        String named = exchange.text("cell");
+        int cell = named == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(named);
         cluster.readEvents(
                 cell,
                 range,

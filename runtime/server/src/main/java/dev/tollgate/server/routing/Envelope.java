@@ -1,5 +1,9 @@
 package dev.tollgate.server.routing;
 
+import dev.tollgate.ledger.usage.Grouping;
+import java.time.Instant;
+import java.util.List;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
@@ -76,6 +80,13 @@ public sealed interface Envelope {
         }
     }
 
-    /** Up to {@code limit} events that follow {@code after}. */
-    record EventRange(long after, int limit) {}
+    /** Up to {@code limit} events that follow {@code after}, or else the sums over a range of time. */
+    record EventRange(long after, int limit, @Nullable UsageRange usage) {
+        public EventRange(long after, int limit) {
+            this(after, limit, null);
+        }
+    }
+
+    /** It includes {@code from}, but not {@code to}. */
+    record UsageRange(Instant from, Instant to, List<Grouping> by) {}
 }

@@ -1,5 +1,9 @@
 package dev.tollgate.server.routing;
 
+import dev.tollgate.ledger.usage.Usage;
+import java.time.Instant;
+import java.io.IOException;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -11,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What the server needs of the replica in this process. Any thread may call it, and only {@link #events} blocks. */
+/** What the server needs of the replica in this process. Any thread may call it, and only reading its history blocks. */
 public interface LocalReplica extends AutoCloseable {
     /** Answers exactly once, and with {@link Answer.Unavailable} if this replica does not lead. */
     void request(Request request, Consumer<Answer> reply);
@@ -31,6 +35,11 @@ public interface LocalReplica extends AutoCloseable {
     }
 
     List<Event> events(long after, int limit);
+
+    /** The sums of its history over that time, or null if they take longer than one request should. */
+    default @Nullable Usage usage(Instant from, Instant to) throws IOException {
+        return null;
+    }
 
     /** The last entry that it knows to be committed. */
     default Position committed() {

@@ -1,5 +1,8 @@
 package dev.tollgate.analysis.usage;
 
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.UsageRow;
+
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

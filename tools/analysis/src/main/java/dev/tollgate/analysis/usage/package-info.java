@@ -1,2 +1,2 @@
-/** Usage, refusals and the transfer bill, by tenant, site and link, from a cluster's history. */
+/** Usage as tables and CSV. */
 package dev.tollgate.analysis.usage;

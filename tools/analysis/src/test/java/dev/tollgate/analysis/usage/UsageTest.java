@@ -1,5 +1,9 @@
 package dev.tollgate.analysis.usage;
 
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.UsageRow;
+import dev.tollgate.ledger.usage.Usage;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 

@@ -1,4 +1,4 @@
-package dev.tollgate.analysis.usage;
+package dev.tollgate.ledger.usage;
 
 import dev.tollgate.model.Actual;
 import java.util.Map;
@@ -48,6 +48,20 @@ final class Account {
         if (actual.gb() != null) {
             reportedGb = Objects.requireNonNullElse(reportedGb, 0.0) + actual.gb();
         }
+    }
+
+    void add(UsageRow row) {
+        admitted += row.admitted();
+        row.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
+        coreHours += row.coreHours();
+        transfer(row.gb(), row.usd());
+        reportedCoreHours = plus(reportedCoreHours, row.reportedCoreHours());
+        reportedGb = plus(reportedGb, row.reportedGb());
+        measuredGb = plus(measuredGb, row.measuredGb());
+    }
+
+    private static @Nullable Double plus(@Nullable Double sum, @Nullable Double more) {
+        return more == null ? sum : Double.valueOf(Objects.requireNonNullElse(sum, 0.0) + more);
     }
 
     UsageRow row(Key key) {

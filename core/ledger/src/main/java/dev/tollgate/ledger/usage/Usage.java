@@ -1,4 +1,4 @@
-package dev.tollgate.analysis.usage;
+package dev.tollgate.ledger.usage;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -23,9 +23,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sums up histories over a range of time, holding only the running queries in memory. A decision, with its whole bill,
  * counts when it was made, and cores count while they were held. So the reports of adjoining ranges add up.
+ * Time never goes back here: an event counts no earlier than the one before it.
  */
 public final class Usage {
-    private record Holding(String tenant, Instant since, Map<String, Long> millicores) {}
+    /** An admitted query's cores by site, which are counted up to {@code since}. */
+    public record Holding(String tenant, Instant since, Map<String, Long> millicores) {}
+
+    /**
+     * What it takes to go on from the middle of a history.
+     *
+     * @param time the latest so far
+     * @param topologySeq the last event that gave a topology
+     */
+    public record Bookmark(long seq, Instant time, long topologySeq, Map<String, Holding> holdings) {
+        public static final Bookmark START = new Bookmark(0, Instant.EPOCH, 0, Map.of());
+    }
+
+    /** The body of {@code GET /v1/usage}. */
+    public record Rows(List<UsageRow> rows) {}
 
     private final Instant from;
     private final Instant to;
@@ -33,6 +48,10 @@ public final class Usage {
     private final Map<String, Holding> holdings = new HashMap<>();
     /** As the history being read last had it, which gives the links' prices of the time. */
     private @Nullable Estate estate;
+
+    private long topologySeq;
+    private long seq;
+    private Instant now = Instant.EPOCH;
 
     /** The range includes {@code from}, but not {@code to}. */
     public Usage(Instant from, Instant to) {
@@ -46,16 +65,19 @@ public final class Usage {
 
     /** Takes one cell's history, in order and from its first event, and then {@link #endHistory}. */
     public void add(Event event) {
+        seq = event.seq();
+        now = event.time().isAfter(now) ? event.time() : now;
         if (event instanceof Event.Amend amend) {
+            topologySeq = seq;
             estate = new Estate(amend.charter());
         } else if (event instanceof Event.Admit admit) {
-            admit(admit.query(), admit.decision().placement(), event.time());
-        } else if (event instanceof Event.Reject reject && reject.query() != null && inRange(event.time())) {
+            admit(admit.query(), admit.decision().placement(), now);
+        } else if (event instanceof Event.Reject reject && reject.query() != null && inRange(now)) {
             refuse(reject.query().tenant(), reject.decision());
         } else if (event instanceof Event.Release release) {
             Holding holding = requireNonNull(holdings.remove(release.id()), "a release came with no admission");
-            hold(holding, event.time());
-            if (release.actual() != null && inRange(event.time())) {
+            hold(holding, now);
+            if (release.actual() != null && inRange(now)) {
                 tenant(holding.tenant()).report(release.actual());
                 requireNonNullElse(release.actual().linkBytes(), Map.<String, Long>of())
                         .forEach((link, bytes) -> measure(holding.tenant(), link, bytes));
@@ -63,10 +85,35 @@ public final class Usage {
         }
     }
 
+    /** Takes the sums of another history, or of another part of one. */
+    public void add(UsageRow row) {
+        account(Grouping.named(row.by()), row.tenant(), row.place()).add(row);
+    }
+
+    /** In place of a history's first events. The topology is the event that the bookmark names. */
+    public void resume(Bookmark bookmark, Event.Amend topology) {
+        add(topology);
+        seq = bookmark.seq();
+        now = bookmark.time();
+        holdings.putAll(bookmark.holdings());
+    }
+
+    /** Counts what is held up to the latest event, so that the sums so far and those from the bookmark on add up. */
+    public Bookmark bookmark() {
+        holdings.values().forEach(holding -> hold(holding, now));
+        holdings.replaceAll((id, holding) -> new Holding(holding.tenant(), now, holding.millicores()));
+        return new Bookmark(seq, now, topologySeq, Map.copyOf(holdings));
+    }
+
     /** What is still held counts up to the end of the range. */
     public void endHistory() {
         holdings.values().forEach(holding -> hold(holding, to));
         holdings.clear();
+        now = Instant.EPOCH;
+    }
+
+    public List<UsageRow> allRows() {
+        return accounts.entrySet().stream().map(entry -> entry.getValue().row(entry.getKey())).toList();
     }
 
     /** The largest bill first. */

@@ -1,4 +1,4 @@
-package dev.tollgate.analysis.usage;
+package dev.tollgate.ledger.usage;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
