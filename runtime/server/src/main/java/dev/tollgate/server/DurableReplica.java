@@ -1,24 +1,24 @@
 package dev.tollgate.server;
 
 import static java.util.Objects.requireNonNull;
-import dev.tollgate.ledger.usage.Usage;
-import dev.tollgate.server.usage.UsageIndex;
-import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.server.usage.UsageIndex;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,14 +33,17 @@ public final class DurableReplica implements LocalReplica {
 
     private DurableReplica(NodeConfig config, Replica replica) {
         this.replica = replica;
-        usage = new UsageIndex(Path.of(requireNonNull(config.dataDir()), "usage"), replica::events, UsageIndex.BLOCK_EVENTS);
+        usage = new UsageIndex(
+                Path.of(requireNonNull(config.dataDir()), "usage"), replica::events, UsageIndex.BLOCK_EVENTS);
         usage.start(() -> replica.obstacle() == null);
     }
 
     /** {@code configFolder} is where a founding ticket would be. */
     public static Node.ReplicaStarter deciding(Policy policy, Path configFolder) {
-        return (config, switchboard) -> new DurableReplica(config, Replica.start(
-                config, FoundingTicket.of(configFolder, config.name()), policy, new Through(switchboard)));
+        return (config, switchboard) -> new DurableReplica(
+                config,
+                Replica.start(
+                        config, FoundingTicket.of(configFolder, config.name()), policy, new Through(switchboard)));
     }
 
     @Override

@@ -1,27 +1,27 @@
 package dev.tollgate.cli;
 
-import static java.util.Objects.requireNonNull;
 import static dev.tollgate.client.BlockingClient.await;
-import dev.tollgate.client.TollgateException;
-import dev.tollgate.model.CapacityView.CellView;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.analysis.usage.UsageText;
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
-import dev.tollgate.analysis.usage.UsageText;
-import dev.tollgate.client.TollgateClient;
-import dev.tollgate.formats.Json;
+import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +69,8 @@ final class UsageCommand extends ClientCommand {
             Map<String, CompletableFuture<Usage.Rows>> asked = new HashMap<>();
             cells.forEachCell(cell -> asked.put(cell.name(), ask(client, cell, start, end)), cell -> {
                 try {
-                    awaitSums(requireNonNull(asked.get(cell.name())), () -> ask(client, cell, start, end)).forEach(usage::add);
+                    awaitSums(requireNonNull(asked.get(cell.name())), () -> ask(client, cell, start, end))
+                            .forEach(usage::add);
                 } catch (TollgateException fault) {
                     if (fault.status() != 404) {
                         throw fault;
@@ -97,7 +98,8 @@ final class UsageCommand extends ClientCommand {
     }
 
     /** A replica with a new disk, or an older release's, needs a while for a long history. */
-    private List<UsageRow> awaitSums(CompletableFuture<Usage.Rows> first, Supplier<CompletableFuture<Usage.Rows>> again) {
+    private List<UsageRow> awaitSums(
+            CompletableFuture<Usage.Rows> first, Supplier<CompletableFuture<Usage.Rows>> again) {
         for (CompletableFuture<Usage.Rows> sums = first; ; sums = again.get()) {
             try {
                 return await(sums).rows();

@@ -13,12 +13,21 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Writes one decision a line. An earlier file stays as it is until {@link #finish}, so a failed replay loses nothing. */
 public final class DecisionFile implements ReplayObserver, Closeable {
+    private static final int BATCH_LINES = 1000;
+
+    private record Timed(Decision decision, double atS) {}
+
     private final Path file;
     private final Path draft;
     private final OutputStream out;
+    private List<Timed> batch = new ArrayList<>(BATCH_LINES);
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
     public DecisionFile(Path file) throws IOException {
         this.file = file;
@@ -33,9 +42,24 @@ public final class DecisionFile implements ReplayObserver, Closeable {
 
     @Override
     public void decided(TraceLine line, Decision decision, double atS) {
+        batch.add(new Timed(decision, atS));
+        if (batch.size() == BATCH_LINES) {
+            handOver();
+        }
+    }
+
+    /** One batch is written on another thread while the next is decided. */
+    private void handOver() {
+        List<Timed> full = batch;
+        batch = new ArrayList<>(BATCH_LINES);
+        writing.join();
+        writing = CompletableFuture.runAsync(() -> full.forEach(this::write));
+    }
+
+    private void write(Timed timed) {
         ObjectNode json =
-                Json.STRICT.createObjectNode().put("id", decision.id()).put("at_s", atS);
-        json.setAll(Json.STRICT.<ObjectNode>valueToTree(decision));
+                Json.STRICT.createObjectNode().put("id", timed.decision().id()).put("at_s", timed.atS());
+        json.setAll(Json.STRICT.<ObjectNode>valueToTree(timed.decision()));
         try {
             out.write(Json.bytes(json));
             out.write('\n');
@@ -45,6 +69,8 @@ public final class DecisionFile implements ReplayObserver, Closeable {
     }
 
     public void finish() throws IOException {
+        handOver();
+        writing.join();
         out.close();
         Files.move(draft, file, StandardCopyOption.REPLACE_EXISTING);
     }

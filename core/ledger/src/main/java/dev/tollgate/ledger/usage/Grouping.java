@@ -2,7 +2,6 @@ package dev.tollgate.ledger.usage;
 
 import dev.tollgate.model.InvalidInputException;
 import java.util.List;
-
 import java.util.Locale;
 
 /** What one row of a usage report stands for. The rows of each grouping add up to the whole bill. */

@@ -113,7 +113,9 @@ public final class Usage {
     }
 
     public List<UsageRow> allRows() {
-        return accounts.entrySet().stream().map(entry -> entry.getValue().row(entry.getKey())).toList();
+        return accounts.entrySet().stream()
+                .map(entry -> entry.getValue().row(entry.getKey()))
+                .toList();
     }
 
     /** The largest bill first. */

@@ -1,20 +1,16 @@
 package dev.tollgate.server.http;
 
 import static java.util.Objects.requireNonNullElse;
-import dev.tollgate.ledger.usage.Grouping;
-import dev.tollgate.model.FeatureLevel;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.Collections;
-import java.util.stream.Stream;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
@@ -22,10 +18,14 @@ import dev.tollgate.server.routing.Cluster;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reading the estate's capacity, history and topology, and changing it. */
@@ -80,14 +80,16 @@ final class EstateEndpoints {
 
     private void usage(Exchange exchange) {
         if (!cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            throw new Refusal(404, "", "This path is served once every node is upgraded. Sum up /v1/events until then.");
+            throw new Refusal(
+                    404, "", "This path is served once every node is upgraded. Sum up /v1/events until then.");
         }
         Instant from = time(exchange, "from", Instant.EPOCH);
         Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
         if (!from.isBefore(to)) {
             throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
         }
-        List<Grouping> by = Stream.of(requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
+        List<Grouping> by = Stream.of(
+                        requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
                 .map(Grouping::named)
                 .distinct()
                 .toList();

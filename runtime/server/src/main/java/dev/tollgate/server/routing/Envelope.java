@@ -1,14 +1,13 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.ledger.usage.Grouping;
-import java.time.Instant;
-import java.util.List;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.usage.Grouping;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and agents send each other over the mesh. */

@@ -1,15 +1,14 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.ledger.usage.Usage;
-import java.time.Instant;
-import java.io.IOException;
-
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.NodeConfig;
+import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,15 +1,14 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.ledger.usage.Usage;
-import java.io.IOException;
-
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
+import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Position;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -100,24 +99,31 @@ final class ReplicaDesk {
             return;
         }
         Envelope.UsageRange usage = range.usage();
-        vertx.executeBlocking(() -> usage == null ? page(range) : sums(usage), false).onComplete(read -> {
-            pageReads.release();
-            if (read.succeeded() && read.result() == null) {
-                back.accept(reply(ask, new Answer.Overloaded("The cell is still summing up its history."), null));
-                return;
-            }
-            back.accept(
-                    read.succeeded()
-                            ? reply(ask, synced, read.result())
-                            : reply(ask, new Answer.Unavailable("The history cannot be read: " + read.cause()), null));
-        });
+        vertx.executeBlocking(() -> usage == null ? page(range) : sums(usage), false)
+                .onComplete(read -> {
+                    pageReads.release();
+                    if (read.succeeded() && read.result() == null) {
+                        back.accept(
+                                reply(ask, new Answer.Overloaded("The cell is still summing up its history."), null));
+                        return;
+                    }
+                    back.accept(
+                            read.succeeded()
+                                    ? reply(ask, synced, read.result())
+                                    : reply(
+                                            ask,
+                                            new Answer.Unavailable("The history cannot be read: " + read.cause()),
+                                            null));
+                });
     }
 
     private byte @Nullable [] sums(Envelope.UsageRange range) throws IOException {
         Usage usage = replica.usage(range.from(), range.to());
         return usage == null
                 ? null
-                : Json.bytes(new Usage.Rows(range.by().stream().flatMap(by -> usage.rows(by).stream()).toList()));
+                : Json.bytes(new Usage.Rows(range.by().stream()
+                        .flatMap(by -> usage.rows(by).stream())
+                        .toList()));
     }
 
     private byte[] page(Envelope.EventRange range) {

@@ -1,8 +1,6 @@
 package dev.tollgate.server.usage;
 
 import dev.tollgate.formats.Binary;
-import java.util.Arrays;
-
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Threads;
@@ -10,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -88,7 +87,8 @@ public final class UsageIndex implements AutoCloseable {
             if (!start.isBefore(from) && end.time().isBefore(to)) {
                 all.read(index).rows().forEach(total::add);
             } else if (start.isBefore(to) && !end.time().isBefore(from)) {
-                Usage edge = replay(index == 0 ? Usage.Bookmark.START : all.read(index - 1).end(), end.seq(), from, to);
+                Usage edge = replay(
+                        index == 0 ? Usage.Bookmark.START : all.read(index - 1).end(), end.seq(), from, to);
                 if (index < all.count()) {
                     edge.bookmark();
                 } else {
@@ -106,7 +106,8 @@ public final class UsageIndex implements AutoCloseable {
             return false;
         }
         Blocks all = blocks();
-        long last = indexed.seq() + Math.max(blockEvents, 2L * indexed.holdings().size());
+        long last =
+                indexed.seq() + Math.max(blockEvents, 2L * indexed.holdings().size());
         if (history.events(last - 1, 1).isEmpty()) {
             return false;
         }
@@ -120,7 +121,8 @@ public final class UsageIndex implements AutoCloseable {
     private Usage replay(Usage.Bookmark start, long lastSeq, Instant from, Instant to) {
         Usage usage = new Usage(from, to);
         if (start.seq() > 0) {
-            usage.resume(start, (Event.Amend) history.events(start.topologySeq() - 1, 1).get(0));
+            usage.resume(start, (Event.Amend)
+                    history.events(start.topologySeq() - 1, 1).get(0));
         }
         for (long after = start.seq(); after < lastSeq; ) {
             List<Event> page = history.events(after, (int) Math.min(PAGE_EVENTS, lastSeq - after));

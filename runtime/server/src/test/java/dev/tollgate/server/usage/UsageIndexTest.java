@@ -107,12 +107,16 @@ class UsageIndexTest {
 
     private List<Path> blocks() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
-            return files.sorted(Comparator.comparingLong(file -> Long.parseLong(file.getFileName().toString().split("-", -1)[0]))).toList();
+            return files.sorted(Comparator.comparingLong(
+                            file -> Long.parseLong(file.getFileName().toString().split("-", -1)[0])))
+                    .toList();
         }
     }
 
     private static List<UsageRow> sorted(Usage usage) {
-        return usage.allRows().stream().sorted(Comparator.comparing(row -> row.by() + row.tenant() + row.place())).toList();
+        return usage.allRows().stream()
+                .sorted(Comparator.comparing(row -> row.by() + row.tenant() + row.place()))
+                .toList();
     }
 
     /** The clock sometimes goes back, the link's price changes, and the first query never ends. */
@@ -122,23 +126,33 @@ class UsageIndexTest {
         List<String> held = new ArrayList<>();
         for (int seq = 1; seq <= 3020; seq++) {
             Instant time = at(seq + random.nextInt(-3, 3));
-            Query query = Query.of("q" + seq, 60, List.of(Input.of(List.of("a"), 8, 4))).withTenant("t" + random.nextInt(3));
+            Query query = Query.of("q" + seq, 60, List.of(Input.of(List.of("a"), 8, 4)))
+                    .withTenant("t" + random.nextInt(3));
             if (seq % 700 == 1) {
-                List<Site> sites = List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8));
-                List<Link> links = List.of(new Link("a", "b", 10, random.nextDouble(), 5), new Link("b", "c", 10, 0.5, 5));
+                List<Site> sites =
+                        List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8));
+                List<Link> links =
+                        List.of(new Link("a", "b", 10, random.nextDouble(), 5), new Link("b", "c", 10, 0.5, 5));
                 events.add(new Event.Amend(seq, time, ClusterConfig.found(new Topology(sites, links))));
             } else if (held.size() > 1 + random.nextInt(20)) {
                 Actual actual = random.nextInt(50) == 0 ? new Actual(1.0, 60.0, Map.of("a>b", 5L)) : null;
-                events.add(new Event.Release(seq, time, held.remove(random.nextInt(1, held.size())), Lease.State.COMPLETED, actual));
+                events.add(new Event.Release(
+                        seq, time, held.remove(random.nextInt(1, held.size())), Lease.State.COMPLETED, actual));
             } else if (random.nextInt(5) == 0) {
                 List<Decision.Blocker> blockers = List.of(new Decision.Blocker("a>b", 2, 1));
-                events.add(new Event.Reject(seq, time, query.id(), query, new Decision.Rejection(query.id(), "congested", true, null, blockers, "")));
+                events.add(new Event.Reject(
+                        seq,
+                        time,
+                        query.id(),
+                        query,
+                        new Decision.Rejection(query.id(), "congested", true, null, blockers, "")));
             } else {
                 Placement placement = new Placement(
                         List.of(new Placement.Part(0, 1, "c", List.of("a", "b", "c"), List.of("c"))),
                         new Placement.Reserved(Map.of("c", 4000L), Map.of("a>b", 1L, "b>c", 1L)),
                         random.nextDouble());
-                events.add(new Event.Admit(seq, time, query.id(), query, new Decision.Admission(query.id(), placement, 0, 1)));
+                events.add(new Event.Admit(
+                        seq, time, query.id(), query, new Decision.Admission(query.id(), placement, 0, 1)));
                 held.add(query.id());
             }
         }

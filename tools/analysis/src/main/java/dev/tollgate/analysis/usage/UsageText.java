@@ -2,7 +2,6 @@ package dev.tollgate.analysis.usage;
 
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.UsageRow;
-
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

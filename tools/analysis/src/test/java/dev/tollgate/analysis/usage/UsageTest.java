@@ -1,12 +1,11 @@
 package dev.tollgate.analysis.usage;
 
-import dev.tollgate.ledger.usage.Grouping;
-import dev.tollgate.ledger.usage.UsageRow;
-import dev.tollgate.ledger.usage.Usage;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
