@@ -1,7 +1,5 @@
 package dev.tollgate.server.usage;
 
-import java.util.Objects;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.ledger.usage.Usage;
@@ -26,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,7 +89,9 @@ class UsageIndexTest {
         assertThat(sorted(sum))
                 .as("from %d to %d", from, to)
                 .usingRecursiveComparison()
-                .withEqualsForType((a, b) -> Objects.equals(a, b) || (a != null && b != null && Math.abs(a - b) < 1e-9), Double.class)
+                .withEqualsForType(
+                        (a, b) -> Objects.equals(a, b) || (a != null && b != null && Math.abs(a - b) < 1e-9),
+                        Double.class)
                 .isEqualTo(sorted(whole));
     }
 

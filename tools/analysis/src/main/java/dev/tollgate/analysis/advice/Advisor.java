@@ -25,8 +25,10 @@ public final class Advisor {
     /** The first round's prices are those of an estate that lacks the copies, and so count for little afterwards. */
     private static final double FIRST_ROUND_WEIGHT = 0.1;
 
-    /** Bounds a selection's memory and time: this many tasks, over the number of sites. */
-    private static final int TASKS_BY_SITES = 3_000_000;
+    /** These bound a selection's memory and time, which grow with the tasks times the sites. */
+    private static final int MOST_TASKS = 250_000;
+
+    private static final int MOST_TASKS_BY_SITES = 12_000_000;
 
     private final Topology topology;
     private final Catalog catalog;
@@ -99,7 +101,7 @@ public final class Advisor {
     private List<PricedTask> price(List<Task> tasks, Random random) {
         record Draw(Task task, Trial round) {}
         List<Draw> draws = new ArrayList<>();
-        for (Task task : Task.sample(tasks, TASKS_BY_SITES / graph.sites, random)) {
+        for (Task task : Task.sample(tasks, Math.min(MOST_TASKS, MOST_TASKS_BY_SITES / graph.sites), random)) {
             int round = 0;
             for (double left = random.nextDouble() - weight(0); left > 0 && round + 1 < rounds.size(); ) {
                 left -= weight(++round);

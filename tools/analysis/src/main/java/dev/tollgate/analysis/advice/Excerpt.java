@@ -42,7 +42,7 @@ public final class Excerpt {
     private double lastKeptS;
 
     public Excerpt(Estate estate) {
-        effortPerQuery = 0.8 + estate.siteCount() / 60.0;
+        effortPerQuery = 0.6 + estate.siteCount() / 30.0;
         // Every two cells exchange news of every resource, whether or not a query comes.
         effortPerS = 5 + estate.cellCount() * estate.resourceCount() / 30.0;
     }

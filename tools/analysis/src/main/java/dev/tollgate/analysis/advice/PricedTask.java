@@ -81,11 +81,12 @@ final class PricedTask {
         }
     }
 
-    /** The same as {@link #price} for a task of one read, which a copy at that site now serves. */
-    void noteCopy(int site) {
-        float had = gains[0][site];
-        for (int other = 0; other < graph.sites; other++) {
-            gains[0][other] = Math.max(0, gains[0][other] - had);
+    /** A copy has saved this much. The gains that are left are exact for a task of one read, and estimates for a join. */
+    void noteSaved(float saved) {
+        for (float[] bySite : gains) {
+            for (int site = 0; site < bySite.length; site++) {
+                bySite[site] = Math.max(0, bySite[site] - saved);
+            }
         }
     }
 
