@@ -16,19 +16,20 @@ record Charge(Levels levels, AvailableCapacity room, double rentS, double wallS,
 
     @Override
     public double cost(int resource, double amount) {
-        Tuning.Curve curve = levels.curve(resource);
-        double from = levels.fill(resource, room);
-        double to = from + amount / (double) room.capacity(resource);
         double rent = levels.rent(resource);
         double wall = levels.wall(resource);
-        double cost = 0;
-        if (rent > 0 && to > curve.freeFill()) {
-            double start = Math.max(from, curve.freeFill());
-            double free = height(curve.rentGrowth(), curve.freeFill());
-            cost += rentS * rent * Math.max(0, area(curve.rentGrowth(), start, to) - free * (to - start));
+        if (rent == 0 && wall == 0) {
+            return 0;
         }
-        if (wall > 0 && curve.wallGrowth() * (to - 1) > LOWEST_EXPONENT) {
-            cost += wallS * wall * area(curve.wallGrowth(), from, to);
+        Tuning.Curve curve = levels.curve(resource);
+        double fill = levels.fill(resource, room);
+        double share = amount / (double) room.capacity(resource);
+        double cost = 0;
+        if (rent > 0) {
+            cost += rentS * rent * Math.max(0, area(curve.rentGrowth(), fill, share) - curve.rentWhenEmpty() * share);
+        }
+        if (curve.wallGrowth() * (fill + share - 1) > LOWEST_EXPONENT) {
+            cost += wallS * wall * area(curve.wallGrowth(), fill, share);
         }
         return cost;
     }
@@ -37,15 +38,18 @@ record Charge(Levels levels, AvailableCapacity room, double rentS, double wallS,
     double marginalCost(int resource) {
         Tuning.Curve curve = levels.curve(resource);
         double fill = levels.fill(resource, room);
-        double rent = Math.max(0, height(curve.rentGrowth(), fill) - height(curve.rentGrowth(), curve.freeFill()));
+        double rent = Math.max(0, height(curve.rentGrowth(), fill) - curve.rentWhenEmpty());
         return rentS * levels.rent(resource) * rent + wallS * levels.wall(resource) * height(curve.wallGrowth(), fill);
     }
 
-    private static double height(double growth, double fill) {
+    static double height(double growth, double fill) {
         return Math.exp(growth * (fill - 1));
     }
 
-    private static double area(double growth, double from, double to) {
-        return height(growth, from) * Math.expm1(growth * (to - from)) / growth;
+    /** Most queries are small, and for them three terms of the series spare a second exponential. */
+    private static double area(double growth, double fill, double share) {
+        double rise = growth * share;
+        double stretch = rise < 0.01 ? 1 + rise * (1 / 2.0 + rise / 6) : (Math.exp(rise) - 1) / rise;
+        return height(growth, fill) * share * stretch;
     }
 }

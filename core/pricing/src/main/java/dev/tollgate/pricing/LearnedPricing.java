@@ -17,7 +17,7 @@ import dev.tollgate.placement.Tariff;
 import dev.tollgate.placement.Verdict;
 import dev.tollgate.placement.flow.Bill;
 import dev.tollgate.placement.flow.FlowPlanner;
-import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** One cell's share of the default prices, which docs/prices.md describes. */
@@ -46,10 +46,11 @@ public final class LearnedPricing implements Pricing, Tariff {
     }
 
     public static Policy policy() {
-        return policy(Tuning.DEFAULT);
+        return without();
     }
 
-    static Policy policy(Tuning tuning) {
+    public static Policy without(Mechanism... lacking) {
+        Tuning tuning = Tuning.without(Set.of(lacking));
         return (estate, cell) -> new LearnedPricing(estate, tuning);
     }
 
@@ -64,7 +65,8 @@ public final class LearnedPricing implements Pricing, Tariff {
             return idle(query, room);
         }
         double runsS = expectedS(query);
-        return charge(room, runsS, runsS / (1 + runsS / tuning.wallHorizonS()));
+        double rentS = Tuning.REFERENCE_S * Math.pow(runsS / Tuning.REFERENCE_S, tuning.rentTaper());
+        return charge(room, rentS, runsS / (1 + runsS / tuning.wallHorizonS()));
     }
 
     @Override
@@ -91,10 +93,10 @@ public final class LearnedPricing implements Pricing, Tariff {
     public void planned(Query query, double value, Verdict verdict, double nowS) {
         if (verdict instanceof Verdict.Place place) {
             usualValue.add(value);
-            // A query that only just paid its way would be no loss, so it is not worth keeping room for.
-            double surplus = usualValue.multiple(
-                    Math.max(0, value - 2 * place.admission().cost()));
-            BiConsumer<String, Long> note = (name, amount) -> levels.admitted(estate.resourceIndex(name), surplus);
+            double surplus = usualValue.multiple(Math.max(
+                    0, value - tuning.marginWeight() * place.admission().cost()));
+            double atStake = surplus / (1 + query.maxWaitS() / tuning.patienceS());
+            BiConsumer<String, Long> note = (name, amount) -> levels.admitted(estate.resourceIndex(name), atStake);
             place.admission().placement().reserved().millicores().forEach(note);
             place.admission().placement().reserved().kbps().forEach(note);
         }
@@ -107,14 +109,13 @@ public final class LearnedPricing implements Pricing, Tariff {
         }
         double multiple = usualValue.multiple(value);
         double perS = multiple / expectedS(query);
-        List<Decision.Blocker> blockers = rejection.blockedBy();
-        double next = tuning.nextBlockerShare();
-        double blame = multiple * (1 - next) / (1 - Math.pow(next, blockers.size()));
-        for (Decision.Blocker blocker : blockers) {
+        Double needed = rejection.valueNeeded();
+        double nearness = needed == null || needed <= value ? 1 : Math.pow(value / needed, tuning.marginWeight());
+        double blame = multiple * nearness / rejection.blockedBy().size();
+        for (Decision.Blocker blocker : rejection.blockedBy()) {
             int resource = estate.resourceIndex(blocker.resource());
             double capacity = (double) estate.resource(resource).capacity();
             levels.refused(resource, blame, perS * capacity / (double) Math.max(1, blocker.needed()));
-            blame *= next;
         }
     }
 

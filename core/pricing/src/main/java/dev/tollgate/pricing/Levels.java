@@ -72,7 +72,7 @@ final class Levels {
                     resource, room, rate(resource, TRAFFIC) * stalenessS, stalenessS > 0 ? elapsedS / stalenessS : 1);
             double traffic = own.rate(resource, TRAFFIC);
             if (traffic > 0 && curves[resource].rentPerCrowding() > 0) {
-                double nearness = Math.exp(curves[resource].wallGrowth() * (fill(resource, room) - 1));
+                double nearness = Charge.height(curves[resource].wallGrowth(), fill(resource, room));
                 own.add(resource, CROWDING, traffic * nearness * observedS);
             }
         }

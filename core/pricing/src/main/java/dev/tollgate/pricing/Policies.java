@@ -6,6 +6,7 @@ import dev.tollgate.placement.Policy;
 import dev.tollgate.pricing.baselines.FixedPricing;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** The policies that a user can name. */
@@ -20,6 +21,10 @@ public final class Policies {
         BY_NAME.put("cheapest", FixedPricing.cheapest());
         BY_NAME.put("balance", FixedPricing.following(new FixedCurve(0.2, 1, false)));
         BY_NAME.put("fixed", FixedPricing.following(new FixedCurve(0.2, 1, true)));
+        for (Mechanism mechanism : Mechanism.values()) {
+            String name = mechanism.name().toLowerCase(Locale.ROOT).replace('_', '-');
+            BY_NAME.put("no-" + name, LearnedPricing.without(mechanism));
+        }
     }
 
     private Policies() {}

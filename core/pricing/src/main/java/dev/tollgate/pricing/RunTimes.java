@@ -13,8 +13,8 @@ final class RunTimes {
     private static final int MOST_KINDS = 20_000;
     /** Past this many running queries, the rest are not timed. */
     private static final int MOST_TIMED = 20_000;
-    /** Planned times within a third of a factor of e are of one kind. */
-    private static final double CLASSES_PER_E = 3;
+    /** Planned times within about a sixth of each other are of one kind. */
+    private static final double CLASSES_PER_E = 6;
     /** In place of a class of planned time: all the tenant's queries. */
     private static final int ANY = Integer.MAX_VALUE;
 

@@ -1,23 +1,29 @@
 package dev.tollgate.pricing;
 
+import java.util.Set;
+
 /**
  * Every tuned number of the default prices. They were fitted together to real and synthetic traffic, and the optimum is
  * flat: journal/prices.md has the evidence.
  *
  * @param site the curve of a site's cores
- * @param link the curve of a link, which is gentler, since one transfer is a larger share of it
- * @param admissionUsd what an ordinary admission is worth unless the topology says
- * @param refusalMemoryS how long a refusal keeps the rent up
+ * @param link the curve of a link. One transfer can take most of a link, so its wall is gentle and its refusals matter.
+ * @param admissionUsd what an ordinary admission is worth unless the topology says. Half as much refuses queries that a
+ *     lightly loaded estate could move, and twice as much pays a tenth more for the same refusals.
  * @param trafficMemoryS how long an admission keeps the wall up. It is short, so that the wall follows a burst.
- * @param crowdingMemoryS how long a spell near the wall keeps the rent up
+ * @param refusalMemoryS how long a refusal keeps the rent up: about as long as a hot spot lasts
+ * @param crowdingMemoryS how long a spell near the wall keeps the rent up. It is long, since bursts come back.
  * @param wallHorizonS the most seconds for which a query pays the wall, since the present fill says little of later
- * @param nextBlockerShare each resource that stood in a query's way takes this much of the blame of the one before
+ * @param rentTaper the rent goes with the running time to this power, since a long query outlasts the present pressure
+ * @param marginWeight at 1 it counts an admitted query by what it is worth above its cost, and a refused one by the share of its
+ *     cost that it could pay. Neither a marginal admission nor a hopeless refusal is worth keeping room for.
+ * @param patienceS a query that may wait this long counts for half as traffic, since it needs less room kept free
  * @param mostRentMultiple a refusal lifts the rent to at most this many times what that query could pay, so that retries
  *     of one huge query do not price out the rest
- * @param mostValueMultiple no query counts for more than this many usual ones
- * @param valueMemoryQueries how many queries the usual value is taken over
- * @param runMemoryQueries how many runs a real running time is taken over
- * @param planWeightQueries as how many runs the planned time counts
+ * @param mostValueMultiple no query counts for more than this many usual ones, so that one outlier moves no price
+ * @param valueMemoryQueries how many queries the usual value is taken over: enough that it jitters by only a few percent
+ * @param runMemoryQueries how many runs a real running time is taken over. One run can at most double it.
+ * @param planWeightQueries as how many runs the planned time counts, so that the first odd run does not decide
  * @param overdueMultiple a query that has run this many times longer than expected is learned from before it ends
  * @param herdQueries a cell guesses at the others' admissions only where more than this many come before their news
  */
@@ -25,11 +31,13 @@ record Tuning(
         Curve site,
         Curve link,
         double admissionUsd,
-        double refusalMemoryS,
         double trafficMemoryS,
+        double refusalMemoryS,
         double crowdingMemoryS,
         double wallHorizonS,
-        double nextBlockerShare,
+        double rentTaper,
+        double marginWeight,
+        double patienceS,
         double mostRentMultiple,
         double mostValueMultiple,
         double valueMemoryQueries,
@@ -37,38 +45,69 @@ record Tuning(
         double planWeightQueries,
         double overdueMultiple,
         double herdQueries) {
-    static final Tuning DEFAULT = new Tuning(
-            new Curve(0.7, 0.61, 5.2, 0.09, 0.33, 47),
-            new Curve(1.1, 0, 2.7, 0.25, 0.31, 7.8),
-            28,
-            250,
-            38,
-            118,
-            45,
-            0.5,
-            40,
-            20,
-            200,
-            28,
-            2,
-            8,
-            20);
+    /** The running time whose rent is the same whatever the taper. It is a unit, and tunes nothing. */
+    static final double REFERENCE_S = 100;
+
+    private static final double NEVER = 1e100;
 
     /**
-     * The price of one kind of resource.
+     * The price of one kind of resource. Heights are those of a full resource.
      *
-     * @param rentPerRefusal the rent when full, over the value refused a second
-     * @param rentPerCrowding the rent when full, over the value a second that came while it was nearly full
-     * @param rentGrowth the rent's exponent, from empty to full
-     * @param freeFill below this fill there is no rent
-     * @param wallPerTraffic the wall when full, over the value admitted a second
-     * @param wallGrowth the wall's exponent, from empty to full
+     * @param rentPerRefusal the rent's height over the value refused a second
+     * @param rentPerCrowding the rent's height over the value a second that came while the resource was nearly full
+     * @param rentGrowth the rent's exponent from empty to full. It is gentle, since a long query meets many fills.
+     * @param wallPerTraffic the wall's height over the value admitted a second
+     * @param wallGrowth the wall's exponent from empty to full: about one over the share that a large query takes
+     * @param rentWhenEmpty taken off the rent, so that it starts from nothing. It follows from the growth.
      */
     record Curve(
             double rentPerRefusal,
             double rentPerCrowding,
             double rentGrowth,
-            double freeFill,
             double wallPerTraffic,
-            double wallGrowth) {}
+            double wallGrowth,
+            double rentWhenEmpty) {
+        Curve(
+                double rentPerRefusal,
+                double rentPerCrowding,
+                double rentGrowth,
+                double wallPerTraffic,
+                double wallGrowth) {
+            this(rentPerRefusal, rentPerCrowding, rentGrowth, wallPerTraffic, wallGrowth, Charge.height(rentGrowth, 0));
+        }
+    }
+
+    static Tuning without(Set<Mechanism> lacking) {
+        double refusals = lacking.contains(Mechanism.REFUSALS) ? 0 : 1;
+        double crowding = lacking.contains(Mechanism.CROWDING) ? 0 : 1;
+        double wall = lacking.contains(Mechanism.WALL) ? 0 : 1;
+        return new Tuning(
+                new Curve(
+                        /* rentPerRefusal= */ 1 * refusals,
+                        /* rentPerCrowding= */ 2.0 * crowding,
+                        /* rentGrowth= */ 3.5,
+                        /* wallPerTraffic= */ 0.7 * wall,
+                        /* wallGrowth= */ 85),
+                new Curve(
+                        /* rentPerRefusal= */ 4 * refusals,
+                        /* rentPerCrowding= */ 0.015 * crowding,
+                        /* rentGrowth= */ 5.8,
+                        /* wallPerTraffic= */ 0.06 * wall,
+                        /* wallGrowth= */ 3.3),
+                /* admissionUsd= */ 40,
+                /* trafficMemoryS= */ 12,
+                /* refusalMemoryS= */ 90,
+                /* crowdingMemoryS= */ 500,
+                /* wallHorizonS= */ 32,
+                /* rentTaper= */ lacking.contains(Mechanism.TAPER) ? 1 : 0.77,
+                /* marginWeight= */ lacking.contains(Mechanism.MARGINS) ? 0 : 0.85,
+                /* patienceS= */ lacking.contains(Mechanism.PATIENCE) ? NEVER : 70,
+                /* mostRentMultiple= */ 15,
+                /* mostValueMultiple= */ 20,
+                /* valueMemoryQueries= */ 200,
+                /* runMemoryQueries= */ 30,
+                /* planWeightQueries= */ lacking.contains(Mechanism.RUN_TIMES) ? NEVER : 2,
+                /* overdueMultiple= */ 8,
+                /* herdQueries= */ lacking.contains(Mechanism.DAMPING) ? NEVER : 20);
+    }
 }

@@ -91,6 +91,17 @@ class LearnedPricingTest {
     }
 
     @Test
+    void lessRoomIsKeptForQueriesThatMayWait() {
+        TestCell hurried = cell(TWO_SITES);
+        TestCell patient = cell(TWO_SITES);
+        for (int number = 0; number < 99; number++) {
+            hurried.submit(pinned(10, 60), 60);
+            patient.submit(pinned(10, 60).withMaxWaitS(600), 60);
+        }
+        assertThat(patient.price("a")).isPositive().isLessThan(hurried.price("a") / 3);
+    }
+
+    @Test
     void pricesAreInTheUnitOfValue() {
         assertThat(meanPrice(loaded(1.3, 1e6, any -> {}), 1.3, 1e6))
                 .isCloseTo(1e6 * meanPrice(loaded(1.3, 1, any -> {}), 1.3, 1), withinPercentage(25));
@@ -146,14 +157,17 @@ class LearnedPricingTest {
         cell.submit(pinned(900, 60), 60);
         cell.pass(1);
         assertThat(cell.pricing.newsFor(1)).isEmpty();
-        double before = cell.price("a");
+        TestCell control = new TestCell(upgrading, LearnedPricing.policy(), 0);
+        control.submit(pinned(900, 60), 60);
+        control.pass(1);
         for (int length = 19; length < 30; length++) {
             double[] figures = DoubleStream.generate(() -> 3).limit(length).toArray();
             cell.pricing.hear(1, figures, cell.nowS);
             cell.pricing.recall(figures, 0);
         }
         cell.pass(1);
-        assertThat(cell.price("a")).isCloseTo(before, withinPercentage(5));
+        control.pass(1);
+        assertThat(cell.price("a")).isPositive().isEqualTo(control.price("a"));
     }
 
     /** The mean price under a steady overload, with something more done ten times a second. */
