@@ -29,8 +29,12 @@ export function bars(kind, label, values, { peak = Math.max(...values), limit = 
     label,
     values.length,
     svg("path", { class: "bars", d: path.join("") }),
-    bands.map(([from, to]) =>
-      svg("rect", { class: "band", x: from, width: Math.max(to - from, values.length / 400), height: HEIGHT }),
+    svg(
+      "g",
+      { class: "bands" },
+      bands.map(([from, to]) =>
+        svg("rect", { x: from, width: Math.max(to - from, values.length / 400), height: HEIGHT }),
+      ),
     ),
     limit === null
       ? []

@@ -5,7 +5,7 @@ import { showDayTotals } from "./totals.js";
 import { clock, count, dollars, duration, number, sum } from "./units.js";
 
 const PERIOD_MS = 5000;
-const LEAST_SLOTS = 12;
+const LEAST_SLOTS = 4;
 const FIRST_ROWS = 12;
 /** An incident is logged a moment after it begins, and queries feel it a moment longer. */
 const MARGIN_MS = 5000;

@@ -75,7 +75,7 @@ function seat(boxes, area, widest, tilt) {
   const right = Math.ceil(boxes.length / 2);
   const step = (area.height - TITLE) / (right + 0.5);
   const inner = widest / 2 + GAP / 2;
-  const outer = Math.max(inner, Math.min(area.width / 2 - widest / 2 - GAP, 0.55 * area.height));
+  const outer = Math.max(inner, Math.min(area.width / 2 - widest / 2 - GAP, 0.45 * area.height));
   for (const [index, box] of boxes.entries()) {
     const side = index < right ? 1 : -1;
     const fellows = side === 1 ? right : boxes.length - right;

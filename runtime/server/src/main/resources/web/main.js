@@ -7,7 +7,7 @@ import { showRates } from "./rates.js";
 import "./search.js";
 import { showTables } from "./tables.js";
 import { showNowTotals } from "./totals.js";
-import { clock, duration, isLink, isQuota } from "./units.js";
+import { clock, duration } from "./units.js";
 
 const PERIOD_MS = 1000;
 /** A node waits 2 s for a silent cell. After a longer silence than that and a period, the node itself is at fault. */
@@ -15,6 +15,7 @@ const OVERDUE_MS = 4000;
 
 let node = "";
 let knownCapacities = "";
+let openSites = new Set();
 let fresh = null;
 let failure = null;
 
@@ -43,6 +44,7 @@ async function refresh() {
 
 function useTopology(topology) {
   showTopology(topology);
+  openSites = new Set(topology.sites.filter(({ state }) => state !== "retired").map(({ name }) => name));
   render(
     byId("site-names"),
     topology.sites.map(({ name }) => html("option", { value: name })),
@@ -50,9 +52,7 @@ function useTopology(topology) {
 }
 
 function summarise({ resources, cells, problems }) {
-  const sites = resources.filter(
-    ({ name, capacity, reachable }) => !isLink(name) && !isQuota(name) && (capacity > 0 || reachable),
-  );
+  const sites = resources.filter(({ name }) => openSites.has(name));
   const up = (things) => `${things.filter((thing) => thing.reachable).length} of ${things.length}`;
   const wrong = problems.length === 1 ? "1 problem." : `${problems.length || "No"} problems.`;
   return `${up(sites)} sites and ${up(cells.filter((cell) => !cell.fenced))} cells answer. ${wrong}`;

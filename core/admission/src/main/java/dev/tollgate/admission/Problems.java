@@ -117,6 +117,7 @@ public final class Problems {
             }
             String name = resource.name();
             if (resource.kind() == Resource.Kind.COMPUTE
+                    && index == estate.compute(resource.from()) // A site that has moved leaves a closed entry behind.
                     && estate.site(resource.from()).state() != Site.State.RETIRED) {
                 if (!report.reachable()[index]) {
                     found.add(new Problem(Problem.SITE_UNREACHABLE, name, "The site " + name + " is unreachable."));
