@@ -14,7 +14,7 @@ single run, so they are floors, and close ones cannot be ranked.
 
 **Length-framed runs of messages over plain TCP or TLS.** A connection's event loop drains its queue into one Smile
 document of up to about 64 KiB. Nothing waits to fill a batch: it forms only while the loop is busy. Forwarding over
-HTTP or gRPC was not built. A request and reply suits neither a probe, whose answer comes from a third node, nor a
+HTTP or gRPC was not built then ([wire.md](wire.md) measures it). A request and reply suits neither a probe, whose answer comes from a third node, nor a
 crossing, which must work while the reverse direction is cut.
 
 **Receipts, not pings.** A receiver counts frames, and says so 50 ms after one arrives. A receipt that is 0.6 s late
