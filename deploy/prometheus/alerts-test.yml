@@ -87,6 +87,10 @@ tests:
       - {series: 'tollgate_replica_damaged{node="b"}', values: 0x60 1x9}
       - {series: 'tollgate_certificate_expiry_seconds{node="a"}', values: 2000000x70}
       - {series: 'tollgate_certificate_expiry_seconds{node="b"}', values: 3000000x70}
+      - {series: 'tollgate_disk_free_bytes{node="a"}', values: 10x70}
+      - {series: 'tollgate_disk_total_bytes{node="a"}', values: 100x70}
+      - {series: 'tollgate_disk_free_bytes{node="b"}', values: 20x70}
+      - {series: 'tollgate_disk_total_bytes{node="b"}', values: 100x70}
       - {series: 'tollgate_heap_used_bytes{node="a"}', values: 90x70}
       - {series: 'tollgate_heap_limit_bytes{node="a"}', values: 100x70}
       - {series: 'tollgate_heap_used_bytes{node="b"}', values: 95x57 20 95x12}
@@ -99,6 +103,7 @@ tests:
           - {labels: '{alertname="TollgateFileRefused", node="a"}', value: 1}
           - {labels: '{alertname="TollgateReplicaDamaged", node="a"}', value: 1}
           - {labels: '{alertname="TollgateCertificateExpiring", node="a"}', value: 1}
+          - {labels: '{alertname="TollgateDiskFilling", node="a"}', value: 1}
           - {labels: '{alertname="TollgateHeapFull", node="a"}', value: 1}
 
   - name: no targets

@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.node }} has less than 30 days left."
 
+      - alert: TollgateDiskFilling
+        expr: min by (node) (tollgate_disk_free_bytes / tollgate_disk_total_bytes) < 0.15
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 85% full, and the history only grows."
+
       - alert: TollgateHeapFull
         # The lowest reading comes just after a collection.
         expr: max by (node) (min_over_time(tollgate_heap_used_bytes[10m]) / tollgate_heap_limit_bytes) > 0.85

@@ -18,7 +18,16 @@ function render(name, hostsEach) {
   const hosts = (site) => Array.from({ length: hostsEach }, (_, index) => `${site}-${index + 1}.tollgate.svc`);
   writeFileSync(join(work, "hosts.json"), JSON.stringify({ sites: { fra: hosts("fra"), ams: hosts("ams") } }));
   const run = (command, ...words) => execFileSync(join(HOME, command), words, { cwd: work, stdio: "pipe" }).toString();
-  run("bin/tollgate", "configure", "--topology", `${HOME}/examples/topology.yaml`, "--hosts", "hosts.json", "--out", name);
+  run(
+    "bin/tollgate",
+    "configure",
+    "--topology",
+    `${HOME}/examples/topology.yaml`,
+    "--hosts",
+    "hosts.json",
+    "--out",
+    name,
+  );
   return parseAllDocuments(run("deploy/kubernetes/render", name, "tollgate:1"))
     .map((document) => document.toJS())
     .filter(Boolean);

@@ -1,5 +1,7 @@
 package dev.tollgate.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.http.Front;
@@ -19,6 +21,7 @@ import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Watched;
 import dev.tollgate.worker.SiteHealth;
 import io.vertx.core.Future;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -203,6 +206,9 @@ public final class Node implements AutoCloseable {
             metrics.gauge(
                     "replica_leads", "1 at a cell's leader", () -> config.name().equals(replica.leader()) ? 1 : 0);
             metrics.gauge("replica_damaged", "1 while a stored file is damaged", () -> replica.isDamaged() ? 1 : 0);
+            File data = new File(requireNonNull(config.dataDir()));
+            metrics.gauge("disk_free_bytes", "What the replica may still write", data::getUsableSpace);
+            metrics.gauge("disk_total_bytes", "The size of the volume that holds its data", data::getTotalSpace);
             metrics.gauge("replica_caught_up", "1 once it may vote", () -> replica.obstacle() == null ? 1 : 0);
         }
         if (tls != null) {

@@ -3,7 +3,6 @@ package dev.tollgate.transport;
 import dev.tollgate.formats.Binary;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.parsetools.RecordParser;
 import java.util.Queue;
@@ -134,12 +133,7 @@ public final class Connection<T> {
             LOG.info("Lost the connection with {}: {}", peer, why);
         }
         if (socket != null) {
-            // A plain close would first wait for unsent bytes, which on a dead path never leave.
-            var unused = ((NetSocketInternal) socket)
-                    .channelHandlerContext()
-                    .pipeline()
-                    .firstContext()
-                    .close();
+            VertxInternals.closeAtOnce(socket);
         }
     }
 

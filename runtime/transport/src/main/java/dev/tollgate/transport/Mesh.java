@@ -1,10 +1,8 @@
 package dev.tollgate.transport;
 
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
-import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
@@ -112,13 +110,7 @@ public final class Mesh<T> {
     }
 
     private void accept(NetSocket socket) {
-        // By default a connection is read 16 times in its turn, and an echo then waits behind megabytes of queries.
-        ((NetSocketInternal) socket)
-                .channelHandlerContext()
-                .channel()
-                .config()
-                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-                .maxMessagesPerRead(1);
+        VertxInternals.readOnceInATurn(socket);
         new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver).open(socket);
     }
 }

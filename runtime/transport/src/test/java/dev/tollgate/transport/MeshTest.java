@@ -1,8 +1,10 @@
 package dev.tollgate.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.Vertx;
+import io.vertx.core.internal.threadchecker.BlockedThreadChecker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -121,6 +123,33 @@ class MeshTest {
             assertThat(connection.proven()).isFalse();
             await(connection::closed);
         }
+    }
+
+    @Test
+    void aDroppedConnectionDoesNotWaitForItsUnsentBytes() throws Exception {
+        try (ServerSocket listener = loopbackSocket()) {
+            Connection<Note> connection = mesh.to("127.0.0.1:" + listener.getLocalPort());
+            Note large = new Note(0, "x".repeat(1 << 20));
+            for (int sent = 0; sent < 64; sent++) {
+                connection.send(large);
+            }
+            try (Socket deaf = listener.accept()) {
+                await(connection::closed);
+                // Writing fails only once the other end has really closed.
+                assertThatThrownBy(() -> {
+                            for (int tries = 0; tries < 500; tries++) {
+                                deaf.getOutputStream().write(0);
+                                Thread.sleep(20);
+                            }
+                        })
+                        .isInstanceOf(IOException.class);
+            }
+        }
+    }
+
+    @Test
+    void vertxStillReportsASlowLoopUnderThatName() {
+        assertThat(BlockedThreadChecker.LOGGER_NAME).isEqualTo(VertxInternals.SLOW_LOOP_LOGGER);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tollgate.cli;
 
 import dev.tollgate.testbed.demo.Demo;
 import dev.tollgate.testbed.load.LoadReport;
+import dev.tollgate.transport.VertxInternals;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         // On a slow machine, the workers in this JVM would bury the demo's lines under warnings.
-        System.setProperty("org.slf4j.simpleLogger.log.io.vertx.core.impl.BlockedThreadChecker", "error");
+        System.setProperty("org.slf4j.simpleLogger.log." + VertxInternals.SLOW_LOOP_LOGGER, "error");
         LoadReport report = new Demo(seconds, seed, System.out::println).run();
         System.out.println();
         report.lines().forEach(System.out::println);

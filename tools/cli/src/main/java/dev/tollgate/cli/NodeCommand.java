@@ -11,6 +11,8 @@ import dev.tollgate.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -33,6 +35,8 @@ final class NodeCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.transport.Connection", "info");
         System.setProperty("org.slf4j.simpleLogger.log.dev.tollgate.worker", "info");
+        // The gRPC inside Ratis logs through the JDK, and chatters as it starts.
+        Logger.getLogger("").setLevel(Level.WARNING);
         FatalErrors.exitOnAny();
         NodeConfig.Role role = ConfigFile.read(config).role();
         if (role.carriesData()) {

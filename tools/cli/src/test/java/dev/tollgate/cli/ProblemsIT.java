@@ -15,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,18 @@ class ProblemsIT {
     @AfterAll
     static void down() throws Exception {
         cluster.close();
+    }
+
+    /** A busy machine may draw warnings from Tollgate itself. Those of the JVM and of libraries have no such time. */
+    @Test
+    @Order(0)
+    void nodesStartWithNothingInTheirLogsButTheirOwnLines() throws Exception {
+        for (String node : List.of("west-replica-1", "a-agent-1")) {
+            assertThat(Files.readAllLines(cluster.log(node)))
+                    .anyMatch(line -> line.contains("listens at"))
+                    .noneMatch(
+                            line -> line.startsWith("WARNING") || line.startsWith("INFO:") || line.startsWith("SLF4J"));
+        }
     }
 
     @Test

@@ -17,14 +17,18 @@ public record Admitted(Query query, Placement placement) {
     static List<Admitted> of(String shape) {
         Workload workload = Workload.of(shape, 1).withSeconds(300);
         List<Admitted> all = new ArrayList<>();
-        Replay.run(workload.topology(), workload, ReplayOptions.of(Policies.named(Policies.DEFAULT)), new ReplayObserver() {
-            @Override
-            public void decided(TraceLine line, Decision decision, double atS) {
-                if (decision instanceof Decision.Admission admission) {
-                    all.add(new Admitted(line.query(), admission.placement()));
-                }
-            }
-        });
+        Replay.run(
+                workload.topology(),
+                workload,
+                ReplayOptions.of(Policies.named(Policies.DEFAULT)),
+                new ReplayObserver() {
+                    @Override
+                    public void decided(TraceLine line, Decision decision, double atS) {
+                        if (decision instanceof Decision.Admission admission) {
+                            all.add(new Admitted(line.query(), admission.placement()));
+                        }
+                    }
+                });
         return all;
     }
 }

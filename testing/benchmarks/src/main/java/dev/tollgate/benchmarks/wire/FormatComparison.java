@@ -7,7 +7,6 @@ import dev.tollgate.formats.Json;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,7 +35,8 @@ public final class FormatComparison {
     public static void main(String[] args) throws IOException {
         List<Admitted> values = Admitted.of(args.length > 0 ? args[0] : "day");
         ObjectMapper smile = new SmileMapper()
-.setConfig(Json.TOLERANT.getSerializationConfig()).setConfig(Json.TOLERANT.getDeserializationConfig());
+                .setConfig(Json.TOLERANT.getSerializationConfig())
+                .setConfig(Json.TOLERANT.getDeserializationConfig());
         ProtobufCodec protobuf = new ProtobufCodec();
         List<Format> formats = List.of(
                 new Format(
@@ -87,7 +87,6 @@ public final class FormatComparison {
         long heapBytes = liveHeap();
         decoded.clear();
         heapBytes -= liveHeap();
-        Reference.reachabilityFence(decoded);
         double count = values.size();
         System.out.printf(
                 "%-9s %4d %6.0f %10.2f %10.2f %11.0f%n",

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 interface Line extends AutoCloseable {
     /** Makes a server on one loopback port, and a line that dials another. */
     interface Maker {
-        Line open(int listenPort, int dialPort, Consumer<Envelope> atServer, Consumer<Envelope> back) throws IOException;
+        Line open(int listenPort, int dialPort, Consumer<Envelope> atServer, Consumer<Envelope> back)
+                throws IOException;
     }
 
     void send(Envelope message);
@@ -48,8 +49,11 @@ interface Line extends AutoCloseable {
             @Override
             public void close() {
                 // Vert.x closes a client that has become garbage, with its connections.
-                Reference.reachabilityFence(mesh);
-                loops.close();
+                try {
+                    loops.close();
+                } finally {
+                    Reference.reachabilityFence(mesh);
+                }
             }
         };
     }

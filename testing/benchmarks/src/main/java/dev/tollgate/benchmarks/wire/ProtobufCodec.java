@@ -82,7 +82,18 @@ final class ProtobufCodec {
             }
         }
         return new Query(
-                id, numbers[2], numbers[3], tenant, Map.of(), resultSite, numbers[6], null, numbers[7], null, false, inputs);
+                id,
+                numbers[2],
+                numbers[3],
+                tenant,
+                Map.of(),
+                resultSite,
+                numbers[6],
+                null,
+                numbers[7],
+                null,
+                false,
+                inputs);
     }
 
     private static Input input(CodedInputStream in) throws IOException {

@@ -25,6 +25,10 @@ public final class Jvm {
     private static final List<String> NO_VERIFIER =
             List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-BytecodeVerificationRemote");
 
+    /** As in bin/tollgate. From Java 24 on, RocksDB and Netty draw warnings without them. */
+    private static final List<String> NATIVE_CODE =
+            List.of("--enable-native-access=ALL-UNNAMED", "-Dsun.misc.unsafe.memory.access=allow");
+
     private Jvm() {}
 
     public static String java() {
@@ -55,6 +59,7 @@ public final class Jvm {
         List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         arguments.addAll(SHALLOW_INLINING);
         arguments.addAll(NO_VERIFIER);
+        arguments.addAll(NATIVE_CODE);
         arguments.addAll(tuning(role, replicas, given));
         arguments.addAll(given);
         arguments.addAll(List.of("-cp", classPath(), mainClass));

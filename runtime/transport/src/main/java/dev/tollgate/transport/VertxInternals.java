@@ -1,0 +1,38 @@
+package dev.tollgate.transport;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetSocket;
+
+/** All that leans on Vert.x beyond its public API. Each names the test that fails if an upgrade changes it. */
+public final class VertxInternals {
+    /** The logger that reports a slow event loop. See {@code MeshTest.vertxStillReportsASlowLoopUnderThatName}. */
+    public static final String SLOW_LOOP_LOGGER = "io.vertx.core.impl.BlockedThreadChecker";
+
+    private VertxInternals() {}
+
+    /**
+     * By default a connection is read 16 times in its turn, and an echo then waits behind megabytes of queries. See
+     * {@code MeshTest.aBacklogOnOneConnectionLetsItsLoopDoOtherWork}.
+     */
+    static void readOnceInATurn(NetSocket socket) {
+        contextOf(socket)
+                .channel()
+                .config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(1);
+    }
+
+    /**
+     * A plain close first waits for unsent bytes, which on a dead path never leave. See {@code
+     * MeshTest.aDroppedConnectionDoesNotWaitForItsUnsentBytes}.
+     */
+    static void closeAtOnce(NetSocket socket) {
+        var unused = contextOf(socket).pipeline().firstContext().close();
+    }
+
+    private static ChannelHandlerContext contextOf(NetSocket socket) {
+        return ((NetSocketInternal) socket).channelHandlerContext();
+    }
+}
