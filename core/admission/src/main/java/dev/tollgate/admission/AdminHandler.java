@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.CapacityView;
@@ -192,7 +193,10 @@ final class AdminHandler {
 
     private CellReport.Contact contact(Peer peer) {
         long quietMs = (term.time().now() - peer.heardAt) / Timeline.MILLISECOND;
-        return new CellReport.Contact(peer.cell, peer.silent, peer.news != null, quietMs);
+        Terms.Granted granted = stocks.books().loans().terms().grantedTo(peer.cell);
+        long termLeftMs =
+                granted == null ? 0 : granted.remainingMs(stocks.books().clockMs());
+        return new CellReport.Contact(peer.cell, peer.silent, peer.news != null, quietMs, termLeftMs);
     }
 
     private List<CapacityView.LoanView> loansOut() {

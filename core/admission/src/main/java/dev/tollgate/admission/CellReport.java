@@ -42,8 +42,9 @@ public record CellReport(
      * This leader's contact with another cell.
      *
      * @param everHeard if not, {@code quietMs} counts from when this leader began
+     * @param termLeftMs until this cell may take back what it has lent to that one, or 0 if there is no such time to come
      */
-    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs) {}
+    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs, long termLeftMs) {}
 
     public CellReport {
         held = requireNonNullElse(held, new long[reserved.length]);

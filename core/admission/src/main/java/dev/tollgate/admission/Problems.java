@@ -33,7 +33,9 @@ public final class Problems {
                 estate,
                 report.loans().stream()
                         .filter(loan -> silent.contains(loan.borrower()))
-                        .toList()));
+                        .toList(),
+                // A countdown would be logged anew each second, and be wrong by the time that it is read.
+                List.of()));
         found.addAll(within(estate, report));
         return found;
     }
@@ -56,7 +58,7 @@ public final class Problems {
                 }
             }
         }
-        found.addAll(stranded(estate, strandedLoans));
+        found.addAll(stranded(estate, strandedLoans, reports));
         reports.forEach(report -> found.addAll(within(estate, report)));
         return found;
     }
@@ -71,7 +73,7 @@ public final class Problems {
         return new Problem(Problem.CELL_SILENT, cell, "The cell " + cell + " does not answer.");
     }
 
-    private static List<Problem> stranded(Estate estate, List<LoanView> loans) {
+    private static List<Problem> stranded(Estate estate, List<LoanView> loans, List<CellReport> reports) {
         Map<String, List<LoanView>> byPair = loans.stream()
                 .collect(Collectors.groupingBy(
                         loan -> loan.owner() + " " + loan.borrower(), TreeMap::new, Collectors.toList()));
@@ -94,9 +96,20 @@ public final class Problems {
                     Problem.ROOM_STRANDED,
                     borrower,
                     "Stranded: " + String.join(", ", parts).replaceFirst(", ([^,]*)$", " and $1") + " that "
-                            + pair.get(0).owner() + " lent to " + borrower + "."));
+                            + pair.get(0).owner() + " lent to " + borrower + "."
+                            + outlook(estate, pair.get(0), reports)));
         }
         return found;
+    }
+
+    private static String outlook(Estate estate, LoanView loan, List<CellReport> reports) {
+        return reports.stream()
+                .filter(report -> report.cell() == estate.cellIndex(loan.owner()))
+                .flatMap(report -> silentPeers(report).stream())
+                .filter(peer -> peer.cell() == estate.cellIndex(loan.borrower()) && peer.termLeftMs() > 0)
+                .map(peer -> " The loan lapses in " + (peer.termLeftMs() + 999) / 1000 + " s.")
+                .findFirst()
+                .orElse("");
     }
 
     private static long total(Estate estate, List<LoanView> loans, Resource.Kind kind) {

@@ -8,6 +8,7 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Reasons;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Instant;
@@ -136,7 +137,9 @@ final class Wording {
     }
 
     private static List<String> obstacles(Decision.Rejection rejection) {
-        TextTable table = new TextTable("IN THE WAY", "NEEDED>", "FREE>");
+        // A congested query fitted, so what was needed and free would not read as an obstacle.
+        TextTable table = new TextTable(
+                rejection.reason().equals(Reasons.CONGESTED) ? "IN HIGH DEMAND" : "IN THE WAY", "NEEDED>", "FREE>");
         for (Decision.Blocker blocker : rejection.blockedBy()) {
             String resource = blocker.resource();
             table.row(resource, amount(resource, blocker.needed()), amount(resource, blocker.free()));

@@ -112,6 +112,7 @@ class ProblemsIT {
         assertThat(view.get("loans").findValuesAsText("borrower")).contains("west", "east");
         assertThat(tollgate("status").expect(1))
                 .contains("The cell east does not answer", "that west lent to east")
+                .containsPattern("The loan lapses in \\d+ s")
                 .containsPattern("d +95% .* as of \\d+ s ago")
                 .containsPattern("b .* cores stranded");
     }

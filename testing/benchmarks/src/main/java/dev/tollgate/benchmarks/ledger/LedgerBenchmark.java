@@ -22,6 +22,7 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.replica.activity.Activity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -66,9 +67,11 @@ public class LedgerBenchmark {
     private final Workload workload =
             Workload.of("day", 2).withPerMinute(60_000).withLoad(0.05);
 
-    private final Ledger ledger = new Ledger(
-            Snapshot.founding(ClusterConfig.found(workload.topology(), CellLayout.of(workload.topology(), 1, 3)), 0),
-            new NoHistory());
+    private final Snapshot founding =
+            Snapshot.founding(ClusterConfig.found(workload.topology(), CellLayout.of(workload.topology(), 1, 3)), 0);
+    private final Ledger ledger = new Ledger(founding, new NoHistory());
+    private final Activity activity = new Activity(founding, null, new NoHistory());
+    private final Ledger counted = new Ledger(founding, activity);
     private final List<List<Entry>> cycle = new ArrayList<>();
     private final List<byte[]> encoded = new ArrayList<>();
     private int seq;
@@ -89,6 +92,7 @@ public class LedgerBenchmark {
             encoded.add(Binary.encode(new Batch(1, batch + 1, 0, entries)));
         }
         ledger.apply(Batch.opening(1, 0));
+        counted.apply(Batch.opening(1, 0));
     }
 
     @Benchmark
@@ -98,6 +102,15 @@ public class LedgerBenchmark {
             throw new IllegalStateException(
                     "Not admitted: " + applied.outcomes().get(0));
         }
+        return applied;
+    }
+
+    /** The same, with the counting of the last day. */
+    @Benchmark
+    public Applied applyAndCount() {
+        Batch batch = next();
+        Applied applied = requireNonNull(counted.apply(batch));
+        activity.applied(batch);
         return applied;
     }
 
@@ -112,7 +125,7 @@ public class LedgerBenchmark {
     }
 
     private Batch next() {
-        return new Batch(1, ++seq, 0, cycle.get(seq % BATCHES));
+        return new Batch(1, ++seq, seq, cycle.get(seq % BATCHES));
     }
 
     private List<Entry.Admit> admissions() {

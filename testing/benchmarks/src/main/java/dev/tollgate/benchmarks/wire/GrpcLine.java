@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.List;
@@ -53,7 +54,7 @@ final class GrpcLine implements Line {
     GrpcLine(boolean inRuns, int listenPort, int dialPort, Consumer<Envelope> atServer, Consumer<Envelope> back)
             throws IOException {
         this.inRuns = inRuns;
-        server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", listenPort))
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), listenPort))
                 .directExecutor()
                 .flowControlWindow(WINDOW_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.MILLISECONDS)
