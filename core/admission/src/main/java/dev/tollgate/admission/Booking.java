@@ -2,6 +2,8 @@ package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A placement that counts against the room while its proofs of life and its loans are gathered. */
 final class Booking {
@@ -17,8 +19,12 @@ final class Booking {
     final Attempt attempt;
     final Decision.Admission admission;
     final Claims claims;
+    /** See {@link Plan}. */
+    final @Nullable Map<String, Long> guaranteed;
     /** By claim: whether the cell holds it. */
     final boolean[] earmarked;
+    /** By claim: whether it counts against the room yet. */
+    final boolean[] asked;
     /** Only probes from this stamp on count. */
     final long provenSince;
 
@@ -29,11 +35,13 @@ final class Booking {
 
     Timeline.Timeout timeout = Timeline.Timeout.NONE;
 
-    Booking(Attempt attempt, Decision.Admission admission, Claims claims, long provenSince) {
+    Booking(Attempt attempt, Decision.Admission admission, Claims claims, @Nullable Map<String, Long> guaranteed, long provenSince) {
+        this.guaranteed = guaranteed;
         this.attempt = attempt;
         this.admission = admission;
         this.claims = claims;
         this.provenSince = provenSince;
+        asked = new boolean[claims.size()];
         earmarked = new boolean[claims.size()];
     }
 

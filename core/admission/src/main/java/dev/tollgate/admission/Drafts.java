@@ -32,44 +32,19 @@ final class Drafts {
     private static final double MOST_OF_CAPACITY = 0.01;
     private static final double MOST_OF_FREE = 0.25;
 
-    /** @param claims null for a refusal */
-    record Draft(Verdict verdict, @Nullable Claims claims) {
-        static Draft refusing(Decision.Rejection refusal) {
-            return new Draft(new Verdict.Refuse(refusal), null);
-        }
-
-        /** Plans the query within its tenant's caps. */
-        static Draft of(Estate estate, Query query, double threshold, AvailableCapacity room, Planner planner) {
-            TenantLimit rules = estate.rulesOf(query.tenant());
-            if (!rules.allowsLease(query)) {
-                return refusing(Refusals.leaseTooLong(query, rules));
-            }
-            Query capped = rules.capBill(query);
-            Verdict verdict = planner.plan(capped, threshold, room);
-            if (verdict instanceof Verdict.Place place) {
-                return new Draft(
-                        verdict,
-                        Claims.of(
-                                estate,
-                                query.tenant(),
-                                place.admission().placement().reserved()));
-            }
-            Decision.Rejection refusal = ((Verdict.Refuse) verdict).rejection();
-            return refusing(capped.equals(query) ? refusal : Refusals.blameBillCap(refusal, rules));
-        }
-    }
-
     private final LeaderContext term;
     private final ResourceStates stocks;
+    private final TenantPlanner tenants;
     private final List<Planner> planners = new ArrayList<>();
     private long[] freeWhenDrafted = {};
     private double mostCores;
     private int generation = -1;
-    private @Nullable Draft[] drafts = new Draft[0];
+    private @Nullable Plan[] drafts = new Plan[0];
 
     Drafts(LeaderContext term) {
         this.term = term;
         stocks = term.stocks();
+        tenants = new TenantPlanner(stocks);
     }
 
     /** The estate or the prices have been replaced. */
@@ -92,7 +67,7 @@ final class Drafts {
             startAfresh();
         }
         int count = smallAndNew(due);
-        drafts = new Draft[count < FEWEST ? 0 : count];
+        drafts = new Plan[count < FEWEST ? 0 : count];
         if (drafts.length == 0) {
             return;
         }
@@ -110,10 +85,10 @@ final class Drafts {
 
     /** The draft for that place in the queue, if it still stands. A refusal does, since the room has only shrunk. */
     @Nullable
-    Draft standing(int place) {
-        Draft draft = place < drafts.length ? drafts[place] : null;
-        Claims claims = draft == null ? null : draft.claims();
-        for (int claim = 0; claims != null && claim < claims.size(); claim++) {
+    Plan standing(int place) {
+        Plan draft = place < drafts.length ? drafts[place] : null;
+        Claims claims = draft == null ? Claims.NONE : draft.claims();
+        for (int claim = 0; claim < claims.size(); claim++) {
             ResourceState stock = stocks.get(claims.resources()[claim]);
             long before = freeWhenDrafted[stock.index];
             double tolerance = Math.min(MOST_OF_CAPACITY * stock.capacity(), MOST_OF_FREE * before);
@@ -139,13 +114,13 @@ final class Drafts {
     }
 
     /** Null if the turn is over, or on a fault: the query is then planned by itself, where faults are dealt with. */
-    private @Nullable Draft draft(Planner planner, Attempt attempt, long turnEnds) {
+    private @Nullable Plan draft(Planner planner, Attempt attempt, long turnEnds) {
         long before = term.outbox().stopwatch();
         if (before > turnEnds) {
             return null;
         }
         try {
-            Draft draft = Draft.of(stocks.estate(), attempt.query, attempt.value, stocks, planner);
+            Plan draft = tenants.plan(attempt.query, attempt.value, planner);
             attempt.planningTime = term.outbox().stopwatch() - before;
             return draft;
         } catch (RuntimeException fault) {

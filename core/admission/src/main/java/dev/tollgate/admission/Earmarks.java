@@ -1,6 +1,7 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,21 +17,51 @@ final class Earmarks {
         this.listener = listener;
     }
 
+    /** A site is asked for only once its pools are held, or one cell could get the pool and another the site. */
     void book(Booking booking) {
+        booking.missing += booking.claims.size();
+        boolean pooled = stocks.estate().hasGuarantees();
         for (int claim = 0; claim < booking.claims.size(); claim++) {
-            ResourceState stock = stocks.get(booking.claims.resources()[claim]);
-            long amount = booking.claims.amounts()[claim];
-            stock.lastBookedAt = time.now();
-            if (holds(stock, booking, amount)) {
-                stock.earmarked += amount;
-                booking.earmarked[claim] = true;
-            } else {
-                stock.lacking += amount;
-                stock.shortfalls.add(new ResourceState.Shortfall(booking, claim, amount));
-                booking.missing++;
+            if (!pooled || stockOf(booking, claim).resource.kind() != Resource.Kind.COMPUTE) {
+                ask(booking, claim);
             }
-            stocks.touch(stock);
         }
+        if (pooled) {
+            askForSitesOncePoolsAreHeld(booking);
+        }
+    }
+
+    private void askForSitesOncePoolsAreHeld(Booking booking) {
+        for (int claim = 0; claim < booking.claims.size(); claim++) {
+            if (stockOf(booking, claim).resource.isPool() && !booking.earmarked[claim]) {
+                return;
+            }
+        }
+        for (int claim = 0; claim < booking.claims.size(); claim++) {
+            if (!booking.asked[claim]) {
+                ask(booking, claim);
+            }
+        }
+    }
+
+    private void ask(Booking booking, int claim) {
+        ResourceState stock = stockOf(booking, claim);
+        long amount = booking.claims.amounts()[claim];
+        booking.asked[claim] = true;
+        stock.lastBookedAt = time.now();
+        if (holds(stock, booking, amount)) {
+            stock.earmarked += amount;
+            booking.earmarked[claim] = true;
+            booking.missing--;
+        } else {
+            stock.lacking += amount;
+            stock.shortfalls.add(new ResourceState.Shortfall(booking, claim, amount));
+        }
+        stocks.touch(stock);
+    }
+
+    private ResourceState stockOf(Booking booking, int claim) {
+        return stocks.get(booking.claims.resources()[claim]);
     }
 
     /** Gives back all that the booking holds or asks for. */
@@ -41,7 +72,7 @@ final class Earmarks {
             ResourceState stock = stocks.get(booking.claims.resources()[claim]);
             if (booking.earmarked[claim]) {
                 stock.earmarked -= booking.claims.amounts()[claim];
-            } else {
+            } else if (booking.asked[claim]) {
                 stock.lacking -= booking.claims.amounts()[claim];
                 stock.shortfalls.removeIf(shortfall -> shortfall.booking() == booking);
             }
@@ -64,6 +95,9 @@ final class Earmarks {
                 stock.lacking -= shortfall.amount();
                 stock.earmarked += shortfall.amount();
                 booking.earmarked[shortfall.claim()] = true;
+                if (stock.resource.isPool()) {
+                    askForSitesOncePoolsAreHeld(booking);
+                }
                 booking.gotOne(listener);
             } else if (shortfall.amount() > unclaimed || stock.ownerSilent) {
                 hopeless.add(booking);

@@ -68,10 +68,6 @@ final class GuardedPricing {
         adopt(pricing);
     }
 
-    void offered(Query query, double value, double nowS) {
-        tell(prices -> prices.offered(query, value, nowS));
-    }
-
     void planned(Query query, double value, Verdict verdict, double nowS) {
         tell(prices -> prices.planned(query, value, verdict, nowS));
     }

@@ -128,6 +128,8 @@ final class Holds {
 
     private boolean mayHold(ResourceState stock, long needed) {
         return !byResource.containsKey(stock.index)
+                && !stock.resource.isBudget()
+                && !stocks.estate().hasGuarantees(stock.resource.name())
                 && needed <= stock.capacity()
                 && needed >= LARGE * stock.demand.meanAmount();
     }

@@ -55,6 +55,7 @@ public final class Leader {
         leaseClock = new LeaseClock(term);
         promises = new Promises(term, exchange);
         notebook = new PriceCheckpoint(term, opening.notes());
+        BudgetClock.start(term);
         time.at(nowMicros, this::sweep);
     }
 

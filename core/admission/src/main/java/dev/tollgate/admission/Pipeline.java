@@ -61,6 +61,7 @@ final class Pipeline implements Booking.Listener {
     private final GuardedPricing pricing;
     private final Listener listener;
     private final Intake intake;
+    private final TenantPlanner tenants;
     private final Drafts drafts;
     private final RunningQueries running;
     private final Holds holds;
@@ -81,6 +82,7 @@ final class Pipeline implements Booking.Listener {
         timeouts = term.timeouts();
         pricing = term.pricing();
         intake = new Intake(time);
+        tenants = new TenantPlanner(stocks);
         drafts = new Drafts(term);
         running = new RunningQueries(time);
         holds = new Holds(term, running);
@@ -94,9 +96,6 @@ final class Pipeline implements Booking.Listener {
     }
 
     void start(Attempt attempt) {
-        if (!attempt.isQuote) {
-            pricing.offered(attempt.query, attempt.value, time.nowS());
-        }
         attempt.expectedS = pricing.expectedS(attempt.query);
         attempt.bulk = attempt.query.cores() * attempt.expectedS / attempt.value;
         intake.add(attempt);
@@ -113,11 +112,11 @@ final class Pipeline implements Booking.Listener {
     }
 
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
-    private void plan(Attempt attempt, Drafts.@Nullable Draft draft) {
+    private void plan(Attempt attempt, @Nullable Plan draft) {
         Query query = attempt.query;
         double threshold = holds.thresholdOf(attempt);
         holds.giveBack(attempt);
-        Drafts.Draft plan = draft != null ? draft : planNow(query, threshold);
+        Plan plan = draft != null ? draft : planNow(query, threshold);
         if (plan.verdict() instanceof Verdict.Refuse refuse
                 && !attempt.isQuote
                 && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
@@ -134,7 +133,7 @@ final class Pipeline implements Booking.Listener {
             Decision.Rejection cheaper =
                     cheaperLater.worthWaitingFor(attempt, place.admission().placement());
             if (cheaper == null) {
-                book(attempt, place.admission(), Objects.requireNonNull(plan.claims()));
+                book(attempt, place.admission(), plan);
             } else {
                 await(attempt, cheaper, CheaperLater.givesUpAt(attempt));
             }
@@ -144,11 +143,12 @@ final class Pipeline implements Booking.Listener {
     }
 
     /** Step 2. Counts the placement against the room at once, and sends for its probes and loans. */
-    private void book(Attempt attempt, Decision.Admission admission, Claims claims) {
+    private void book(Attempt attempt, Decision.Admission admission, Plan plan) {
+        Claims claims = plan.claims();
         attempt.moveTo(SECURING);
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
-        Booking booking = new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), provenSince);
+        Booking booking = new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), plan.guaranteed(), provenSince);
         attempt.booking = booking;
         running.add(attempt.query, claims, attempt.expectedS);
         timeouts.foundRoom(attempt);
@@ -173,7 +173,7 @@ final class Pipeline implements Booking.Listener {
                 booking.attempt.moveTo(COMMITTING);
                 term.proposals()
                         .add(
-                                new Entry.Admit(booking.attempt.query, booking.admission),
+                                new Entry.Admit(booking.attempt.query, booking.admission, booking.guaranteed),
                                 outcome -> committed(booking, outcome));
             }
         }
@@ -322,7 +322,7 @@ final class Pipeline implements Booking.Listener {
         long before = term.outbox().stopwatch();
         for (int place = 0; place < due.size(); place++) {
             Attempt attempt = due.get(place);
-            Drafts.Draft draft = drafts.standing(place);
+            Plan draft = drafts.standing(place);
             if (draft == null && place > 0 && before > turnEnds) {
                 intake.putBack(due.subList(place, due.size()));
                 return;
@@ -353,30 +353,28 @@ final class Pipeline implements Booking.Listener {
         waitersRestUntil = time.now() + (took < Intake.TURN ? 0 : REST_PER_PLANNING_TIME * took);
     }
 
-    private Drafts.Draft planNow(Query query, double threshold) {
+    private Plan planNow(Query query, double threshold) {
         return takeovers.plan(
-                query, () -> checked(query, Drafts.Draft.of(stocks.estate(), query, threshold, stocks, pricing::plan)));
+                query, () -> checked(query, tenants.plan(query, threshold, pricing::plan)));
     }
 
     /** Adds what the planner does not see: quotas, and cells that do not answer. */
-    private Drafts.Draft checked(Query query, Drafts.Draft draft) {
+    private Plan checked(Query query, Plan draft) {
         Decision.Rejection refusal;
         if (draft.verdict() instanceof Verdict.Refuse refuse) {
             refusal = Refusals.blameSilentOwner(
                     query, Refusals.blameCoreQuota(query, refuse.rejection(), stocks), stocks);
-        } else if (draft.claims() == null) {
-            refusal = Refusals.plannerFailed(query);
         } else {
             refusal = Refusals.overQuota(query, draft.claims(), stocks);
         }
-        return refusal == null ? draft : Drafts.Draft.refusing(refusal);
+        return refusal == null ? draft : Plan.refusing(refusal);
     }
 
-    private void noteFirstPlan(Attempt attempt, Drafts.Draft plan) {
+    private void noteFirstPlan(Attempt attempt, Plan plan) {
         attempt.deadline = timeouts.deadlineOf(attempt);
         pricing.planned(attempt.query, attempt.value, plan.verdict(), time.nowS());
         Claims claims = plan.claims();
-        for (int claim = 0; claims != null && claim < claims.size(); claim++) {
+        for (int claim = 0; claim < claims.size(); claim++) {
             stocks.get(claims.resources()[claim]).demand.add(attempt.value, claims.amounts()[claim], attempt.expectedS);
         }
         if (plan.verdict() instanceof Verdict.Refuse refuse

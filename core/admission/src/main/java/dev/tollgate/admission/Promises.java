@@ -156,7 +156,7 @@ final class Promises {
             if (resource.owner() != stocks.cell() && terms.inUse()) {
                 double termS =
                         (terms.safeUntil(lease, exchange.peer(resource.owner())) - from) / (double) Timeline.SECOND;
-                boolean onShare = lease.onShare() && resource.kind() == Resource.Kind.QUOTA;
+                boolean onShare = lease.onShare() && resource.isTenantQuota();
                 safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
             }
         }

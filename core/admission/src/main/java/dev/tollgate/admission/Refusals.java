@@ -19,7 +19,7 @@ final class Refusals {
             ResourceState stock = stocks.get(claims.resources()[claim]);
             long needed = claims.amounts()[claim];
             if (stock.resource.kind() == Resource.Kind.QUOTA && needed > stock.free()) {
-                return needed <= stock.capacity() ? lost(query, stock, needed) : exceedsQuota(query, stock, needed);
+                return needed <= stock.capacity() || stock.resource.isPool() ? lost(query, stock, needed) : exceedsQuota(query, stock, needed);
             }
         }
         return null;
@@ -111,7 +111,12 @@ final class Refusals {
                     needed,
                     "The cell that owns " + name + " does not answer." + cure);
         }
-        return stock.resource.kind() == Resource.Kind.QUOTA
+        if (stock.resource.isBudget()) {
+            String message = "The bill would take the tenant past its budget " + name
+                    + ". Wait for the next period, move less data, or ask for a higher budget.";
+            return blocked(query, Reasons.OVER_BUDGET, true, stock, needed, message);
+        }
+        return stock.resource.isTenantQuota()
                 ? blocked(
                         query,
                         Reasons.OVER_QUOTA,
@@ -131,7 +136,8 @@ final class Refusals {
     private static Decision.Rejection exceedsQuota(Query query, ResourceState quota, long needed) {
         String message = "The query alone exceeds the quota " + quota.resource.name()
                 + ". Make it smaller, or ask for a higher quota.";
-        return blocked(query, Reasons.OVER_QUOTA, false, quota, needed, message);
+        String reason = quota.resource.isBudget() ? Reasons.OVER_BUDGET : Reasons.OVER_QUOTA;
+        return blocked(query, reason, false, quota, needed, message);
     }
 
     private static Decision.Rejection blocked(

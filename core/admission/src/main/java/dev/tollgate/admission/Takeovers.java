@@ -54,14 +54,14 @@ public final class Takeovers {
     }
 
     /** Runs the planning as if the query that is replaced had ended. */
-    Drafts.Draft plan(Query query, Supplier<Drafts.Draft> planning) {
+    Plan plan(Query query, Supplier<Plan> planning) {
         if (query.replaces() == null) {
             return planning.get();
         }
         if (leases.find(query.replaces()) == null) {
             String message = "The query that it replaces, " + query.replaces()
                     + ", is not held. Submit it under a new ID, without replaces.";
-            return Drafts.Draft.refusing(
+            return Plan.refusing(
                     new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
         }
         Claims freed = freedBy(query);

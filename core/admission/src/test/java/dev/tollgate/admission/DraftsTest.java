@@ -81,13 +81,13 @@ class DraftsTest implements Outbox {
         term.stocks().get(term.stocks().estate().resourceIndex("fra")).reachable = false;
         drafts.make(queue(50, 1));
         ams.earmarked = 2000;
-        assertThat(drafts.standing(1).claims()).isNotNull();
+        assertThat(drafts.standing(1).claims().size()).isPositive();
         ams.earmarked++;
         assertThat(drafts.standing(1)).isNull();
 
         ams.earmarked = 0;
         drafts.make(queue(50, 7.5));
-        assertThat(drafts.standing(1).claims()).isNotNull();
+        assertThat(drafts.standing(1).claims().size()).isPositive();
         ams.earmarked = 1000;
         assertThat(drafts.standing(1)).isNull();
     }

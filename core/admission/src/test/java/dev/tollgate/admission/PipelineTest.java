@@ -39,9 +39,9 @@ class PipelineTest {
             List.of(new Link("a", "b", 100, 1, 10)),
             List.of(
                     new TenantLimit("capped", 50.0, null, null),
-                    new TenantLimit("patient", null, null, null, 60.0, null, null),
-                    new TenantLimit("brief", null, null, null, null, 60.0, null),
-                    new TenantLimit("thrifty", null, null, null, null, null, 100.0)));
+                    new TenantLimit("patient", null, null, null, 60.0, null, null, null, null, null),
+                    new TenantLimit("brief", null, null, null, null, 60.0, null, null, null, null),
+                    new TenantLimit("thrifty", null, null, null, null, null, 100.0, null, null, null)));
 
     static Stream<Case> deadlines() {
         return Stream.of(

@@ -6,6 +6,8 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one admission holds, by resource index: its placement's reservation, and as much of its tenant's quotas. */
@@ -30,6 +32,16 @@ public record Claims(int[] resources, long[] amounts) {
 
     public int size() {
         return resources.length;
+    }
+
+    /** The two must name different resources. */
+    public Claims plus(Claims more) {
+        if (more.size() == 0 || size() == 0) {
+            return more.size() == 0 ? this : more;
+        }
+        return new Claims(
+                IntStream.concat(Arrays.stream(resources), Arrays.stream(more.resources)).toArray(),
+                LongStream.concat(Arrays.stream(amounts), Arrays.stream(more.amounts)).toArray());
     }
 
     /** 0 if the resource is not claimed. */

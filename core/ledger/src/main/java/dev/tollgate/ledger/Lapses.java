@@ -56,7 +56,10 @@ final class Lapses {
         Map<Integer, Long> pinned = term.pinned(clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
+            // The borrower may have spent all that it has of a budget, and money does not come back.
+            if (!accounts.estate().resource(resource).isBudget()) {
             accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
+            }
         }
         return Accounts.DONE;
     }
@@ -156,6 +159,6 @@ final class Lapses {
 
     private boolean isBorrowedQuota(int index) {
         Resource resource = accounts.estate().resource(index);
-        return resource.kind() == Resource.Kind.QUOTA && resource.owner() != cell;
+        return resource.isTenantQuota() && resource.owner() != cell;
     }
 }

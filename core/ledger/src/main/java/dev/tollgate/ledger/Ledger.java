@@ -10,8 +10,10 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class Ledger {
     private final Accounts accounts;
     private final Leases leases;
     private final Lapses lapses;
+    private final Spending spending;
     private long epoch;
     private long batchSeq;
     private List<Decided> released = new ArrayList<>();
@@ -47,6 +50,7 @@ public final class Ledger {
         this.history = history;
         events = new EventWriter(history, snapshot.tally());
         accounts = new Accounts(snapshot, events);
+        spending = new Spending(snapshot.spent(), accounts);
         leases = new Leases(snapshot);
         lapses = new Lapses(snapshot.cell(), accounts, leases, held -> release(held, Lease.State.EXPIRED, null));
         epoch = snapshot.epoch();
@@ -69,6 +73,7 @@ public final class Ledger {
         if (events.tally().events() == 0) {
             accounts.writeCharter();
         }
+        spending.moveTo(timeMs);
         released = new ArrayList<>();
         changed = new ArrayList<>(batch.seq() == 0 ? leases.stored() : List.of());
         List<Outcome> outcomes = new ArrayList<>(batch.entries().size());
@@ -98,12 +103,13 @@ public final class Ledger {
                 books.fencedAtMs(),
                 leases.stored(),
                 progress,
-                books.custody());
+                books.custody(),
+ spending.stored());
     }
 
     private Outcome apply(Entry entry) {
         if (entry instanceof Entry.Admit admit) {
-            return admit(admit.query(), admit.decision());
+            return admit(admit.query(), admit.decision(), admit.guaranteed());
         } else if (entry instanceof Entry.Reject reject) {
             return reject(reject.query(), reject.decision());
         } else if (entry instanceof Entry.Read read) {
@@ -158,7 +164,7 @@ public final class Ledger {
         return Accounts.DONE;
     }
 
-    private Outcome admit(Query query, Decision.Admission admission) {
+    private Outcome admit(Query query, Decision.Admission admission, @Nullable Map<String, Long> guaranteed) {
         if (read(query.id()) instanceof Outcome.Found earlier) {
             return earlier;
         }
@@ -167,11 +173,17 @@ public final class Ledger {
         if (claims == null) {
             return new Outcome.Refused("the placement does not match the estate");
         }
+        TenantLimit tenant = accounts.estate().rulesOf(query.tenant());
+        if (!tenant.allowsLease(query) || !tenant.allowsBill(admission.placement())) {
+            return new Outcome.Refused("it is above one of its tenant's caps");
+        }
+        claims = claims.plus(TenantClaims.ofPools(accounts.estate(), tenant, admission.placement(), guaranteed));
+        Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, admission.placement());
         Leases.Held replaced = query.replaces() == null ? null : replaceable(query.replaces(), query.tenant());
         if (query.replaces() != null && replaced == null) {
             return new Outcome.Refused("the query that it replaces is not held by its tenant");
         }
-        String obstacle = accounts.obstacle(claims, replaced == null ? Claims.NONE : replaced.claims, query.leaseS());
+        String obstacle = accounts.obstacle(claims.plus(bill), replaced == null ? Claims.NONE : replaced.claims, query.leaseS());
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
@@ -179,6 +191,7 @@ public final class Ledger {
             release(replaced, Lease.State.COMPLETED, null);
         }
         accounts.reserve(claims);
+        spending.add(bill, timeMs);
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
         held.decided = new Decided(query, admission, null);
         lapses.restOnShares(held);

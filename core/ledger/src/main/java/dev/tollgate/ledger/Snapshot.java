@@ -26,10 +26,12 @@ public record Snapshot(
         long[] fencedAtMs,
         List<HeldLease> leases,
         Progress progress,
-        Custody custody) {
-    /** The first release stored neither of the last two. */
+        Custody custody,
+ List<Spending.Spent> spent) {
+    /** The first release stored none of the last three. */
     public Snapshot {
         progress = requireNonNullElseGet(progress, () -> Progress.from(epoch, batchSeq));
+        spent = requireNonNullElseGet(spent, List::of);
         custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
     }
 
@@ -68,6 +70,7 @@ public record Snapshot(
                 fencedAtMs,
                 List.of(),
                 Progress.from(-1, 0),
-                custody);
+                custody,
+ List.of());
     }
 }

@@ -87,7 +87,7 @@ public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHear
 
     /** Half, so that the loss of any one cell leaves the other half. */
     public static long standingShare(Resource resource) {
-        return resource.kind() == Resource.Kind.QUOTA && resource.capacity() != Estate.UNLIMITED
+        return resource.isTenantQuota() && resource.capacity() != Estate.UNLIMITED
                 ? resource.capacity() / 2
                 : 0;
     }

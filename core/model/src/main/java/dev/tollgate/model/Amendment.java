@@ -143,7 +143,7 @@ public final class Amendment {
 
     private void giveQuotas(String tenant, int heir) {
         List<String> current = quotas(topology);
-        List<String> owned = Stream.of(Resource.coreQuotaName(tenant), Resource.bandwidthQuotaName(tenant))
+        List<String> owned = Stream.of(Resource.coreQuotaName(tenant), Resource.bandwidthQuotaName(tenant), BillingPeriod.DAY.budgetName(tenant), BillingPeriod.MONTH.budgetName(tenant))
                 .filter(quota -> current.contains(quota) || resources.contains(quota))
                 .toList();
         if (owned.isEmpty()) {
@@ -214,6 +214,7 @@ public final class Amendment {
             names.add(Resource.linkName(link.b(), link.a()));
         }
         names.addAll(quotas(topology));
+        names.addAll(Guarantees.pools(topology).keySet());
         return names;
     }
 
@@ -226,6 +227,9 @@ public final class Amendment {
             if (limit.maxGbps() != null) {
                 names.add(Resource.bandwidthQuotaName(limit.name()));
             }
+            Stream.of(BillingPeriod.values())
+                    .filter(period -> period.capOf(limit) != null)
+                    .forEach(period -> names.add(period.budgetName(limit.name())));
         }
         return names;
     }

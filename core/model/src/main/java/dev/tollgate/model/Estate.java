@@ -3,7 +3,9 @@ package dev.tollgate.model;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,6 +28,7 @@ public final class Estate {
     private final Map<String, Integer> cellIndexes;
     private final Map<String, Integer> resourceIndexes;
     private final Map<String, TenantLimit> limits = new HashMap<>();
+    private final Set<String> sitesWithGuarantees = new HashSet<>();
     private final int[] cellOfSite;
     private final Resource[] resources;
     /** By the sites at the two ends. The diagonal holds the sites' compute. */
@@ -134,6 +137,14 @@ public final class Estate {
     /** The resource that is the link from one site to another, or {@link #NONE}. A removed link has no capacity. */
     public int link(int from, int to) {
         return resourceBetween[from][to];
+    }
+
+    public boolean hasGuarantees() {
+        return !sitesWithGuarantees.isEmpty();
+    }
+
+    public boolean hasGuarantees(String site) {
+        return sitesWithGuarantees.contains(site);
     }
 
     /** Like {@link #limitOf}, with no limits for a tenant that has none. */
@@ -291,7 +302,15 @@ public final class Estate {
             if (limit.maxGbps() != null) {
                 defineQuota(Resource.bandwidthQuotaName(limit.name()), Math.round(limit.maxGbps() * 1e6));
             }
+            for (BillingPeriod period : BillingPeriod.values()) {
+                Double usd = period.capOf(limit);
+                if (usd != null) {
+                    defineQuota(period.budgetName(limit.name()), Math.round(usd * 1e6));
+                }
+            }
+            sitesWithGuarantees.addAll(limit.guaranteedCores().keySet());
         }
+        Guarantees.pools(topology()).forEach(this::defineQuota);
     }
 
     private void defineLink(String fromName, String toName, long kbps, double usdPerGb, double rttMs) {
@@ -309,16 +328,12 @@ public final class Estate {
                 cellOfSite[from]));
     }
 
+    /** A site's pools go with the site. */
     private void defineQuota(String name, long capacity) {
-        define(new Resource(
-                name,
-                Resource.Kind.QUOTA,
-                NONE,
-                NONE,
-                capacity,
-                0,
-                0,
-                ownership.quotaOwner(name, resourceIndex(name))));
+        String pooled = Guarantees.siteOf(name);
+        int site = pooled == null ? NONE : siteIndex(pooled);
+        int owner = site == NONE ? ownership.quotaOwner(name, resourceIndex(name)) : cellOfSite[site];
+        define(new Resource(name, Resource.Kind.QUOTA, site, site, capacity, 0, 0, owner));
     }
 
     private void define(Resource resource) {

@@ -3,7 +3,7 @@ package dev.tollgate.model;
 /**
  * Something that can be reserved, in whole millicores or kbit/s.
  *
- * @param from the index of the site where a link starts, the site itself for compute, or -1 for a quota
+ * @param from the index of the site where a link starts, the site itself for compute or a pool, or else -1
  * @param to likewise, where a link ends
  * @param capacity what new reservations must stay within
  * @param owner the index of the cell that owns it
@@ -15,6 +15,21 @@ public record Resource(
         COMPUTE,
         LINK,
         QUOTA
+    }
+
+    /** A part of a site: see {@link Guarantees}. */
+    public boolean isPool() {
+        return kind == Kind.QUOTA && from != Estate.NONE;
+    }
+
+    /** A cap on a tenant's bill: see {@link BillingPeriod}. */
+    public boolean isBudget() {
+        return kind == Kind.QUOTA && BillingPeriod.of(name) != null;
+    }
+
+    /** A cap on what a tenant holds at once, over the whole estate. */
+    public boolean isTenantQuota() {
+        return kind == Kind.QUOTA && !isPool() && !isBudget();
     }
 
     public static String linkName(String from, String to) {

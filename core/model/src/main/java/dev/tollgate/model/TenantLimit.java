@@ -1,5 +1,11 @@
 package dev.tollgate.model;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param defaultMaxWaitS for queries that give no {@code max_wait_s}, or 0
  * @param maxLeaseS a query with a longer {@code lease_s} is rejected
  * @param maxQueryUsd counts as each query's {@code max_usd}, unless its own is lower
+ * @param guaranteedCores by site, cores that no other tenant may take
  */
 public record TenantLimit(
         String name,
@@ -18,7 +25,10 @@ public record TenantLimit(
         @Nullable Double maxValue,
         @Nullable Double defaultMaxWaitS,
         @Nullable Double maxLeaseS,
-        @Nullable Double maxQueryUsd) {
+        @Nullable Double maxQueryUsd,
+ @Nullable Double maxDailyUsd,
+ @Nullable Double maxMonthlyUsd,
+ @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Double> guaranteedCores) {
     /** Stands for all the tenants that are not listed. They share its cores and bandwidth. */
     public static final String OTHERS = "*";
 
@@ -32,10 +42,15 @@ public record TenantLimit(
         check("default_max_wait_s", defaultMaxWaitS, 0, 86_400);
         check("max_lease_s", maxLeaseS, 1, Query.MAX_LEASE_S);
         check("max_query_usd", maxQueryUsd, 0, 1e15);
+        check("max_daily_usd", maxDailyUsd, 0, 1e9);
+        check("max_monthly_usd", maxMonthlyUsd, 0, 1e9);
+        guaranteedCores = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(guaranteedCores, Map.of())));
+        guaranteedCores.forEach((site, cores) ->
+                check("guaranteed_cores." + site, Require.present("guaranteed_cores." + site, cores), 0, 1e12));
     }
 
     public TenantLimit(String name, @Nullable Double maxCores, @Nullable Double maxGbps, @Nullable Double maxValue) {
-        this(name, maxCores, maxGbps, maxValue, null, null, null);
+        this(name, maxCores, maxGbps, maxValue, null, null, null, null, null, Map.of());
     }
 
     public double value(Query query) {
@@ -55,6 +70,10 @@ public record TenantLimit(
 
     public boolean allowsLease(Query query) {
         return maxLeaseS == null || query.leaseS() <= maxLeaseS;
+    }
+
+    public boolean allowsBill(Placement placement) {
+        return maxQueryUsd == null || placement.usd() <= maxQueryUsd * (1 + 1e-6);
     }
 
     /** Whether it has a setting that a node below {@link FeatureLevel#ONE} would ignore. */

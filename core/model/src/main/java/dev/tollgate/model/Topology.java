@@ -28,6 +28,7 @@ public record Topology(
         Require.distinctNames("sites", sites, Site::name);
         Require.distinctNames("tenants", tenants, TenantLimit::name);
         checkLinks(sites, links);
+        Guarantees.check(sites, tenants);
         admissionUsd = admissionUsd == null ? null : Require.between("admission_usd", admissionUsd, 1e-6, 1e9);
     }
 

@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
@@ -67,8 +68,11 @@ final class Wording {
         return name.isEmpty() ? "input " + index : name;
     }
 
-    /** From millicores or kbit/s. */
+    /** From millicores, kbit/s or millionths of a dollar. */
     static String amount(String resource, long amount) {
+        if (BillingPeriod.of(resource) != null) {
+            return "$" + number(amount / 1e6);
+        }
         boolean bandwidth = resource.contains(">") || resource.startsWith("bandwidth:");
         return bandwidth ? number(amount / 1e6) + " Gbit/s" : number(amount / 1e3) + " cores";
     }

@@ -6,7 +6,9 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Resource;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,11 +43,24 @@ public final class ReleasedOnce implements Invariant {
     @Override
     public void committed(int cell, Applied applied) {
         LedgerView books = applied.books();
-        int resource = Arrays.mismatch(books.reserved(), requireNonNull(reserved.get(cell)));
-        if (resource >= 0) {
-            String name = books.estate().resource(resource).name();
-            throw new Violation(this, "the books of cell " + cell + " differ from its live admissions on " + name);
+        long[] expected = requireNonNull(reserved.get(cell));
+        for (int index = 0; index < Math.max(expected.length, books.reserved().length); index++) {
+            if (books.reserved()[index] != expected[index] && !isExcused(books, index, expected)) {
+                String name = books.estate().resource(index).name();
+                throw new Violation(this, "the books of cell " + cell + " differ from its live admissions on " + name);
+            }
         }
+    }
+
+    /** A bill outlives its lease. Events do not say which pool gave a site's cores, but none can have given more than all. */
+    private static boolean isExcused(LedgerView books, int index, long[] expected) {
+        Resource resource = books.estate().resource(index);
+        long atItsSite = IntStream.range(0, expected.length)
+                .filter(other -> books.estate().resource(other).kind() == Resource.Kind.COMPUTE
+                        && books.estate().resource(other).from() == resource.from())
+                .mapToLong(other -> expected[other])
+                .sum();
+        return resource.isBudget() || (resource.isPool() && books.reserved()[index] <= atItsSite);
     }
 
     private void add(int cell, Map<Integer, Long> held, int sign) {

@@ -8,6 +8,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
@@ -32,9 +33,13 @@ final class Stage {
     private final Calls calls;
 
     Stage(int cells, long seed) {
+        this(ThreeContinents.TOPOLOGY, cells, seed);
+    }
+
+    Stage(Topology topology, int cells, long seed) {
         dice = new Dice(seed);
         ClusterConfig charter =
-                ClusterConfig.found(ThreeContinents.TOPOLOGY, CellLayout.of(ThreeContinents.TOPOLOGY, cells, 3));
+                ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
         estate = new Estate(charter);
         world = new World(estate, Policies.named(Policies.DEFAULT));
         scheduler = world.scheduler();

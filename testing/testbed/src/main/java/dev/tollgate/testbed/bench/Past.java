@@ -120,7 +120,7 @@ final class Past {
                     empty.fencedAtMs(),
                     List.of(),
                     empty.progress(),
-                    empty.custody());
+                    empty.custody(), List.of());
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }
     }

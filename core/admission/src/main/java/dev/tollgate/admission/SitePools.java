@@ -1,0 +1,112 @@
+package dev.tollgate.admission;
+
+import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.placement.AvailableCapacity;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The room as one tenant may use it: what is guaranteed to others counts as taken. It serves one plan. */
+final class SitePools implements AvailableCapacity {
+    private static final long UNKNOWN = -1;
+
+    /** A site that looks this many times larger, and empty, costs nothing. */
+    private static final long VAST = 1000;
+
+    private final ResourceStates stocks;
+    private final TenantLimit tenant;
+    private final long[] freeBySite;
+
+    SitePools(ResourceStates stocks, TenantLimit tenant) {
+        this.stocks = stocks;
+        this.tenant = tenant;
+        freeBySite = new long[stocks.estate().siteCount()];
+        Arrays.fill(freeBySite, UNKNOWN);
+    }
+
+    /** A tenant uses its own pool first, which leaves the shared one to the others. Null if it draws nothing. */
+    @Nullable
+    Map<String, Long> drawnFromGuarantees(Placement placement) {
+        Map<String, Long> drawn = new TreeMap<>();
+        placement.reserved().millicores().forEach((site, millicores) -> {
+            if (ownFree(site) > 0) {
+                drawn.put(site, Math.min(millicores, ownFree(site)));
+            }
+        });
+        return drawn.isEmpty() ? null : drawn;
+    }
+
+    /** Only the tenant's guaranteed cores, which have no price. Links are as they are. */
+    AvailableCapacity guaranteedOnly() {
+        return new AvailableCapacity() {
+            @Override
+            public long capacity(int resource) {
+                return stocks.capacity(resource) * (isSite(resource) ? VAST : 1);
+            }
+
+            @Override
+            public long used(int resource) {
+                return isSite(resource) ? 0 : stocks.used(resource);
+            }
+
+            @Override
+            public long free(int resource) {
+                long free = stocks.free(resource);
+                return isSite(resource) ? Math.min(free, ownFree(stocks.get(resource).resource.name())) : free;
+            }
+
+            @Override
+            public boolean reachable(int resource) {
+                return stocks.reachable(resource);
+            }
+        };
+    }
+
+    @Override
+    public long capacity(int resource) {
+        return stocks.capacity(resource);
+    }
+
+    @Override
+    public long used(int resource) {
+        return stocks.used(resource) + stocks.free(resource) - free(resource);
+    }
+
+    @Override
+    public long ownUse(int resource) {
+        return stocks.ownUse(resource) + stocks.free(resource) - free(resource);
+    }
+
+    @Override
+    public long free(int resource) {
+        Resource site = stocks.get(resource).resource;
+        if (!isSite(resource) || stocks.estate().compute(site.from()) != resource) {
+            return stocks.free(resource);
+        }
+        if (freeBySite[site.from()] == UNKNOWN) {
+            freeBySite[site.from()] = stocks.estate().hasGuarantees(site.name())
+                    ? stocks.named(Guarantees.sharedPool(site.name())).free() + ownFree(site.name())
+                    : Long.MAX_VALUE;
+        }
+        return Math.min(stocks.free(resource), freeBySite[site.from()]);
+    }
+
+    @Override
+    public boolean reachable(int resource) {
+        return stocks.reachable(resource);
+    }
+
+    private long ownFree(String site) {
+        return tenant.guaranteedCores().containsKey(site)
+                ? stocks.named(Guarantees.ownPool(site, tenant.name())).free()
+                : 0;
+    }
+
+    private boolean isSite(int resource) {
+        return stocks.get(resource).resource.kind() == Resource.Kind.COMPUTE;
+    }
+}

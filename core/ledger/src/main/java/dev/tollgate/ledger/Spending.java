@@ -1,0 +1,79 @@
+package dev.tollgate.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.BillingPeriod;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What this cell has spent of tenants' budgets. A bill is reserved like any claim, on a loan if the budget is another
+ * cell's. It is released when its day or month is over, and not with its lease.
+ */
+public final class Spending {
+    /** The last period's bills stay reserved this far into the next, for cells whose clocks are behind. */
+    private static final long CLOCK_ERROR_MS = 60_000;
+
+    /**
+     * One budget's bills. It is a stored format.
+     *
+     * @param earlier those of earlier periods that are not released yet
+     */
+    public record Spent(int resource, long period, long amount, long earlier) {}
+
+    private final Accounts accounts;
+    private final Map<Integer, Spent> byResource = new TreeMap<>();
+
+    Spending(List<Spent> stored, Accounts accounts) {
+        this.accounts = accounts;
+        for (Spent spent : stored) {
+            byResource.put(spent.resource, spent);
+            accounts.reserve(claim(spent.resource, spent.amount + spent.earlier));
+        }
+    }
+
+    List<Spent> stored() {
+        return List.copyOf(byResource.values());
+    }
+
+    void add(Claims bill, long timeMs) {
+        accounts.reserve(bill);
+        for (int claim = 0; claim < bill.size(); claim++) {
+            int resource = bill.resources()[claim];
+            byResource.merge(
+                    resource,
+                    new Spent(resource, periodOf(resource).at(timeMs), bill.amounts()[claim], 0),
+                    (old, more) -> new Spent(resource, old.period, old.amount + more.amount, old.earlier));
+        }
+    }
+
+    void moveTo(long timeMs) {
+        if (!byResource.isEmpty()) {
+            byResource.replaceAll((resource, spent) -> movedTo(spent, timeMs));
+            byResource.values().removeIf(spent -> spent.amount + spent.earlier == 0);
+        }
+    }
+
+    /** A date that goes back releases nothing. One that was far ahead must not hold the bills until it comes. */
+    private Spent movedTo(Spent spent, long timeMs) {
+        BillingPeriod period = periodOf(spent.resource);
+        long now = period.at(timeMs);
+        Spent moved = now > spent.period
+                ? new Spent(spent.resource, now, 0, spent.earlier + spent.amount)
+                : new Spent(spent.resource, Math.min(spent.period, now + 1), spent.amount, spent.earlier);
+        if (moved.earlier == 0 || period.at(timeMs - CLOCK_ERROR_MS) < moved.period) {
+            return moved;
+        }
+        accounts.release(claim(moved.resource, moved.earlier));
+        return new Spent(moved.resource, moved.period, moved.amount, 0);
+    }
+
+    private BillingPeriod periodOf(int resource) {
+        return requireNonNull(BillingPeriod.of(accounts.estate().resource(resource).name()));
+    }
+
+    private static Claims claim(int resource, long amount) {
+        return new Claims(new int[] {resource}, new long[] {amount});
+    }
+}

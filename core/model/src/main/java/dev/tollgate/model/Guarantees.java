@@ -1,0 +1,69 @@
+package dev.tollgate.model;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guaranteed cores, as resources. A site with guarantees is divided into one pool for each such tenant, and a shared
+ * pool of the rest. Every core that is reserved there also comes out of a pool, so no tenant can reach another's.
+ */
+public final class Guarantees {
+    private static final String SHARED = "shared:";
+    private static final String GUARANTEED = "guaranteed:";
+
+    private Guarantees() {}
+
+    public static String sharedPool(String site) {
+        return SHARED + site;
+    }
+
+    public static String ownPool(String site, String tenant) {
+        return GUARANTEED + site + ":" + tenant;
+    }
+
+    /** Null if the name is not a pool's. */
+    static @Nullable String siteOf(String resource) {
+        return resource.startsWith(SHARED) || resource.startsWith(GUARANTEED) ? resource.split(":", 3)[1] : null;
+    }
+
+    /** The millicores of each pool. */
+    static Map<String, Long> pools(Topology topology) {
+        Map<String, Long> pools = new LinkedHashMap<>();
+        Map<String, Long> promised = new HashMap<>();
+        for (TenantLimit tenant : topology.tenants()) {
+            tenant.guaranteedCores().forEach((site, cores) -> {
+                pools.put(ownPool(site, tenant.name()), Math.round(cores * 1e3));
+                promised.merge(site, Math.round(cores * 1e3), Long::sum);
+            });
+        }
+        for (Site site : topology.sites()) {
+            Long taken = promised.get(site.name());
+            if (taken != null) {
+                pools.put(sharedPool(site.name()), Math.max(0, site.millicores() - taken));
+            }
+        }
+        return pools;
+    }
+
+    /** Throws an {@link InvalidInputException} if a site is unknown, or is promised more cores than it has. */
+    static void check(List<Site> sites, List<TenantLimit> tenants) {
+        Map<String, Long> left = new HashMap<>();
+        sites.forEach(site -> left.put(site.name(), 1000L * site.servers() * site.coresPerServer()));
+        for (int i = 0; i < tenants.size(); i++) {
+            String field = "tenants[" + i + "].guaranteed_cores";
+            tenants.get(i).guaranteedCores().forEach((site, cores) -> {
+                if (!left.containsKey(site)) {
+                    throw Require.unknownSite(field, site, sites);
+                }
+                if (left.merge(site, -Math.round(cores * 1e3), Long::sum) < 0) {
+                    throw new InvalidInputException(
+                            field + "." + site,
+                            "takes the guarantees there past the site's cores. Lower them, or add servers.");
+                }
+            });
+        }
+    }
+}
