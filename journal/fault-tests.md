@@ -222,7 +222,7 @@ No scenario, simulation check or model changed, and the audit changed only in ho
 | A missed burst | Weaker, as the behaviour changed. The schedule was dropped after one miss, and now must be gone after three. |
 | A schedule's carry-over to a new leader | It no longer asserted the next burst's time. A new test does. |
 | Bursts with no schedule | Weaker: one exact case became fewer than 20 mistakes in 200 random ones. |
-| `LeaderTest` | Two refusals get 600 ms, in place of 400 and 10, for the second look. |
-| `ThrottleTest` | The wait must be half as long, but only in the last 5 s of 10. |
+| `LeaderTest` | Two refusals got 600 ms, in place of 400 and 10, for the second look. Restored: only room that another cell holds is now doubted. |
+| `ThrottleTest` | The wait must be half as long, but only in the last 5 s of 10. The earlier bound on open queries is back beside it. |
 | `RoutingTest` | It skips other messages while it waits for the news. |
 | `Receipts` calls a short stream short, whichever note comes first | As strict. A whole stream with a wrong checksum is still called changed. |

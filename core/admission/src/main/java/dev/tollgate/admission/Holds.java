@@ -1,17 +1,16 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.model.Decision;
-import java.util.ArrayList;
+import dev.tollgate.model.Resource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Room that is held for a large waiting query, so that a stream of small ones cannot starve it. Held room is idle, so a
  * query gets it only if it can start in time, and if the value that is turned away meanwhile is within its allowance.
- * Both are judged again at each of its plans. A resource is held for one query at a time.
+ * Both are judged again at each of its plans. A query holds one resource, and a resource is held for one query.
  */
 final class Holds {
     /** A query may cost others this many times its own value, over its whole wait. */
@@ -25,7 +24,9 @@ final class Holds {
 
     private static final long SOONEST = 2 * Timeline.SECOND;
     private static final long LATEST = 60 * Timeline.SECOND;
-    private static final int MOST_RESOURCES = 2;
+
+    /** Other cells' demand is guessed from their use, as at most this many times this cell's. */
+    private static final double MOST_UNSEEN = 10;
 
     private record Hold(Attempt attempt, ResourceState stock, long needed, long since, double costPerS) {}
 
@@ -33,19 +34,12 @@ final class Holds {
     private final Timeline time;
     private final RunningQueries running;
     private final Map<Integer, Hold> byResource = new HashMap<>();
-    private final Map<Attempt, List<Hold>> byHolder = new HashMap<>();
+    private final Map<Attempt, Hold> byHolder = new HashMap<>();
 
     Holds(LeaderContext term, RunningQueries running) {
         stocks = term.stocks();
         time = term.time();
         this.running = running;
-    }
-
-    /** Once all its room is there, a holder may pay what is left of its allowance, or the holding was for nothing. */
-    double thresholdOf(Attempt attempt) {
-        List<Hold> holds = byHolder.isEmpty() ? null : byHolder.get(attempt);
-        boolean ready = holds != null && holds.stream().allMatch(hold -> hold.stock.held >= hold.needed);
-        return ready ? Math.max(attempt.value, allowanceOf(attempt)) : attempt.value;
     }
 
     /** Holds what the query lacks most, if that is worth it. */
@@ -55,35 +49,28 @@ final class Holds {
         if (time.now() - attempt.arrivedAt < luck) {
             return;
         }
-        List<Hold> wanted = new ArrayList<>();
         for (Decision.Blocker blocker : blockers) {
             ResourceState stock = stocks.named(blocker.resource());
-            if (wanted.size() < MOST_RESOURCES && blocker.needed() > stock.free() + 1) {
-                if (!mayHold(stock, blocker.needed())) {
-                    return;
+            if (blocker.needed() > stock.free() + 1) {
+                Hold hold = new Hold(attempt, stock, blocker.needed(), time.now(), costPerS(stock));
+                if (couldHelp(hold, blockers.size()) && isWorthIt(hold)) {
+                    byHolder.put(attempt, hold);
+                    byResource.put(stock.index, hold);
+                    grow(stock);
                 }
-                wanted.add(new Hold(attempt, stock, blocker.needed(), time.now(), costPerS(stock)));
-            }
-        }
-        if (!wanted.isEmpty() && isWorthIt(attempt, wanted)) {
-            byHolder.put(attempt, wanted);
-            for (Hold hold : wanted) {
-                byResource.put(hold.stock.index, hold);
-                grow(hold.stock);
+                return;
             }
         }
     }
 
-    /** Returns whether anything was held for the query. */
-    boolean giveBack(Attempt attempt) {
-        List<Hold> holds = byHolder.isEmpty() ? null : byHolder.remove(attempt);
-        for (Hold hold : holds == null ? List.<Hold>of() : holds) {
+    void giveBack(Attempt attempt) {
+        Hold hold = byHolder.isEmpty() ? null : byHolder.remove(attempt);
+        if (hold != null) {
             attempt.holdingCost += hold.costPerS * (time.now() - hold.since) / Timeline.SECOND;
             byResource.remove(hold.stock.index);
             hold.stock.held = 0;
             stocks.touch(hold.stock);
         }
-        return holds != null;
     }
 
     /** Gives up what is held for queries of lower value, where it stands in this one's way. Returns whether any was. */
@@ -92,62 +79,57 @@ final class Holds {
         for (int i = 0; i < blockers.size() && !byResource.isEmpty(); i++) {
             Hold hold = byResource.get(stocks.named(blockers.get(i).resource()).index);
             if (hold != null && attempt.value > (attempt.mayWait() ? hold.attempt.value : allowanceOf(hold.attempt))) {
-                any |= giveBack(hold.attempt);
+                giveBack(hold.attempt);
+                any = true;
             }
         }
         return any;
     }
 
-    /** Takes what has fallen free. Returns the holder if it now has all that it needs of this resource. */
+    /** Takes what has fallen free. Returns the holder if it now has all that it needs. */
     @Nullable
     Attempt grow(ResourceState stock) {
         Hold hold = byResource.get(stock.index);
-        if (hold == null || stock.held >= hold.needed) {
+        long more = hold == null ? 0 : Math.min(hold.needed - stock.held, stock.free());
+        if (hold == null || more <= 0) {
             return null;
         }
-        long lacks = hold.needed - stock.held;
-        long more = Math.min(lacks, stock.free());
-        if (more > 0) {
-            stock.held += more;
-            stocks.touch(stock);
-        }
-        return more == lacks ? hold.attempt : null;
+        stock.held += more;
+        stocks.touch(stock);
+        return stock.held == hold.needed ? hold.attempt : null;
     }
 
     /** By the resource's name. */
     Map<String, Long> heldFor(Attempt attempt) {
-        Map<String, Long> held = new TreeMap<>();
-        byHolder.getOrDefault(attempt, List.of())
-                .forEach(hold -> held.put(hold.stock.resource.name(), hold.stock.held));
-        return held;
+        Hold hold = byHolder.get(attempt);
+        return hold == null ? Map.of() : Map.of(hold.stock.resource.name(), hold.stock.held);
+    }
+
+    /** Of several full links, one is no use alone. Money does not fall free, and guaranteed cores are not there to hold. */
+    private boolean couldHelp(Hold hold, int blockers) {
+        Resource resource = hold.stock.resource;
+        return !byResource.containsKey(hold.stock.index)
+                && (resource.kind() != Resource.Kind.LINK || blockers == 1)
+                && !resource.isBudget()
+                && !stocks.estate().hasGuarantees(resource.name())
+                && hold.needed <= hold.stock.capacity()
+                && hold.needed >= LARGE * hold.stock.demand.meanAmount();
+    }
+
+    private boolean isWorthIt(Hold hold) {
+        double noticeS = NOTICE * hold.stock.demand.meanDurationS();
+        long start = running.timeUntilFree(hold.stock, hold.needed, (long) (noticeS * Timeline.SECOND));
+        double startS = (double) start / Timeline.SECOND;
+        return start <= hold.attempt.waitsUntil - time.now()
+                && startS <= noticeS
+                && startS * hold.costPerS <= allowanceOf(hold.attempt);
     }
 
     private static double allowanceOf(Attempt attempt) {
         return ALLOWANCE * attempt.value - attempt.holdingCost;
     }
 
-    private boolean mayHold(ResourceState stock, long needed) {
-        return !byResource.containsKey(stock.index)
-                && !stock.resource.isBudget()
-                && !stocks.estate().hasGuarantees(stock.resource.name())
-                && needed <= stock.capacity()
-                && needed >= LARGE * stock.demand.meanAmount();
-    }
-
-    private boolean isWorthIt(Attempt attempt, List<Hold> holds) {
-        double costPerS = holds.stream().mapToDouble(Hold::costPerS).sum();
-        double longestS =
-                Math.min((double) (attempt.waitsUntil - time.now()) / Timeline.SECOND, allowanceOf(attempt) / costPerS);
-        return holds.stream().allMatch(hold -> {
-            double usualS = hold.stock.demand.meanDurationS();
-            long unknown = (long) (NOTICE * usualS * Timeline.SECOND);
-            double startS = (double) running.timeUntilFree(hold.stock, hold.needed, unknown) / Timeline.SECOND;
-            return startS <= Math.min(longestS, NOTICE * usualS);
-        });
-    }
-
-    /** Other cells' demand is not known, so it is taken to be in proportion to their use. */
     private static double costPerS(ResourceState stock) {
-        return stock.demand.valuePerS() * Math.min(10, 1 + stock.usedByOthers / (stock.reserved + 1.0));
+        return stock.demand.valuePerS() * Math.min(MOST_UNSEEN, 1 + stock.usedByOthers / (stock.reserved + 1.0));
     }
 }

@@ -114,13 +114,12 @@ final class Pipeline implements Booking.Listener {
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
     private void plan(Attempt attempt, @Nullable Plan draft) {
         Query query = attempt.query;
-        double threshold = holds.thresholdOf(attempt);
         holds.giveBack(attempt);
-        Plan plan = draft != null ? draft : planNow(query, threshold);
+        Plan plan = draft != null ? draft : planNow(query, attempt.value);
         if (plan.verdict() instanceof Verdict.Refuse refuse
                 && !attempt.isQuote
                 && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
-            plan = planNow(query, threshold);
+            plan = planNow(query, attempt.value);
         }
         if (attempt.isQuote) {
             dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
