@@ -61,15 +61,15 @@ final class Drafts {
                 / 1000;
     }
 
-    /** Drafts the leading attempts, if that pays, and forgets earlier drafts. */
-    void make(List<Attempt> due) {
+    /** Drafts the leading attempts, if that pays, and forgets earlier drafts. Returns whether it did. */
+    boolean make(List<Attempt> due, long turnEnds) {
         if (generation != term.pricing().generation()) {
             startAfresh();
         }
         int count = smallAndNew(due);
         drafts = new Plan[count < FEWEST ? 0 : count];
         if (drafts.length == 0) {
-            return;
+            return false;
         }
         for (int resource = 0; resource < freeWhenDrafted.length; resource++) {
             freeWhenDrafted[resource] = stocks.free(resource);
@@ -78,9 +78,9 @@ final class Drafts {
             planners.add(term.pricing().newPlanner());
         }
         List<IntConsumer> hands = new ArrayList<>();
-        long turnEnds = term.outbox().stopwatch() + Intake.TURN;
         planners.forEach(planner -> hands.add(place -> drafts[place] = draft(planner, due.get(place), turnEnds)));
         term.outbox().sideBySide(count, hands);
+        return true;
     }
 
     /** The draft for that place in the queue, if it still stands. A refusal does, since the room has only shrunk. */

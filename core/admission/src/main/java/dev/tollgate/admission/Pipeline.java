@@ -15,6 +15,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -47,6 +48,9 @@ final class Pipeline implements Booking.Listener {
 
     /** Waiting queries that are slow to plan get a quarter of the leader's time. */
     private static final int REST_PER_PLANNING_TIME = 3;
+
+    /** Near a full resource many drafts fall, and those too are best planned again side by side. */
+    private static final int DRAFTING_ROUNDS = 3;
 
     /** Fewer queries than this are planned in the order in which they came. */
     private static final int CROWD = 8;
@@ -317,22 +321,37 @@ final class Pipeline implements Booking.Listener {
             due.sort(LEAST_BULKY);
         }
         long turnEnds = term.outbox().stopwatch() + Intake.TURN;
-        drafts.make(due);
-        long before = term.outbox().stopwatch();
-        for (int place = 0; place < due.size(); place++) {
-            Attempt attempt = due.get(place);
-            Plan draft = drafts.standing(place);
-            if (draft == null && place > 0 && before > turnEnds) {
-                intake.putBack(due.subList(place, due.size()));
+        List<Attempt> left = due;
+        for (int round = 0; round < DRAFTING_ROUNDS && drafts.make(left, turnEnds); round++) {
+            left = bookDrafts(left);
+        }
+        for (int place = 0; place < left.size(); place++) {
+            long before = term.outbox().stopwatch();
+            if (before > turnEnds && (place > 0 || left.size() < due.size())) {
+                intake.putBack(left.subList(place, left.size()));
                 return;
             }
-            long drafting = draft == null ? 0 : attempt.planningTime;
-            plan(attempt, draft == null ? null : checked(attempt.query, draft));
-            long after = term.outbox().stopwatch();
-            attempt.planningTime = drafting + after - before;
+            Attempt attempt = left.get(place);
+            plan(attempt, null);
+            attempt.planningTime = term.outbox().stopwatch() - before;
             intake.planned(attempt, attempt.planningTime);
-            before = after;
         }
+    }
+
+    /** Returns those that had no draft, or whose draft has fallen. */
+    private List<Attempt> bookDrafts(List<Attempt> drafted) {
+        List<Attempt> left = new ArrayList<>();
+        for (int place = 0; place < drafted.size(); place++) {
+            Attempt attempt = drafted.get(place);
+            Plan draft = drafts.standing(place);
+            if (draft == null) {
+                left.add(attempt);
+            } else {
+                plan(attempt, checked(attempt.query, draft));
+                intake.planned(attempt, attempt.planningTime);
+            }
+        }
+        return left;
     }
 
     /** One at a time, so that each sees what those before it have left. */

@@ -16,12 +16,22 @@ final class RunningQueries {
     /** A resource's ends are gathered at most this often, since that reads every running query. */
     private static final long FRESH = Timeline.SECOND;
 
+    /** With this many, they are a fair sample, and only a query that is ten times their mean size is added. */
+    private static final int ENOUGH = 5000;
+
+    private static final int LARGE = 10;
+
     private static final class Tenant {
+        final String name;
         double cores;
         int queries;
+
+        Tenant(String name) {
+            this.name = name;
+        }
     }
 
-    private record Running(Query query, Tenant tenant, Claims claims, long endsAt) {}
+    private record Running(Tenant tenant, double cores, Claims claims, long endsAt) {}
 
     private record End(long at, long amount) {}
 
@@ -29,6 +39,7 @@ final class RunningQueries {
     private final Map<String, Running> byId = new HashMap<>();
     private final Map<String, Tenant> tenants = new HashMap<>();
     private final Map<Integer, List<End>> endsByResource = new HashMap<>();
+    private double allCores;
     private long gatheredAt = Timeline.LONG_AGO;
 
     RunningQueries(Timeline time) {
@@ -36,19 +47,25 @@ final class RunningQueries {
     }
 
     void add(Query query, Claims claims, double expectedS) {
-        Tenant tenant = tenants.computeIfAbsent(query.tenant(), name -> new Tenant());
-        tenant.cores += query.cores();
+        double cores = query.cores();
+        if (byId.size() >= ENOUGH && cores <= LARGE * allCores / byId.size()) {
+            return;
+        }
+        Tenant tenant = tenants.computeIfAbsent(query.tenant(), Tenant::new);
+        tenant.cores += cores;
         tenant.queries++;
+        allCores += cores;
         long endsAt = time.now() + (long) (Math.min(expectedS, 1e9) * Timeline.SECOND);
-        byId.put(query.id(), new Running(query, tenant, claims, endsAt));
+        byId.put(query.id(), new Running(tenant, cores, claims, endsAt));
     }
 
     void remove(String id) {
         Running ended = byId.remove(id);
         if (ended != null) {
-            ended.tenant.cores -= ended.query.cores();
+            ended.tenant.cores -= ended.cores;
+            allCores -= ended.cores;
             if (--ended.tenant.queries == 0) {
-                tenants.remove(ended.query.tenant());
+                tenants.remove(ended.tenant.name);
             }
         }
     }

@@ -59,7 +59,7 @@ class DraftsTest implements Outbox {
     @Test
     void eachDraftIsWhatOnePlannerWouldSay() {
         List<Attempt> due = queue(203, 1);
-        drafts.make(due);
+        drafts.make(due, Intake.TURN);
         for (int place = 0; place < due.size(); place++) {
             Verdict alone = term.pricing().newPlanner().plan(due.get(place).query, 1, term.stocks());
             assertThat(drafts.standing(place).verdict()).isEqualTo(alone);
@@ -68,7 +68,7 @@ class DraftsTest implements Outbox {
 
     @Test
     void aDraftFallsOnceAHundredthOfItsSiteIsBooked() {
-        drafts.make(queue(50, 1));
+        drafts.make(queue(50, 1), Intake.TURN);
         ams.earmarked = 10_000;
         assertThat(drafts.standing(1)).isNotNull();
         ams.earmarked++;
@@ -79,14 +79,14 @@ class DraftsTest implements Outbox {
     void nearTheTopItFallsSoonerAndAlwaysIfItNoLongerFits() {
         ams.reserved = ams.capacity() - 8000;
         term.stocks().get(term.stocks().estate().resourceIndex("fra")).reachable = false;
-        drafts.make(queue(50, 1));
+        drafts.make(queue(50, 1), Intake.TURN);
         ams.earmarked = 2000;
         assertThat(drafts.standing(1).claims().size()).isPositive();
         ams.earmarked++;
         assertThat(drafts.standing(1)).isNull();
 
         ams.earmarked = 0;
-        drafts.make(queue(50, 7.5));
+        drafts.make(queue(50, 7.5), Intake.TURN);
         assertThat(drafts.standing(1).claims().size()).isPositive();
         ams.earmarked = 1000;
         assertThat(drafts.standing(1)).isNull();
@@ -94,14 +94,14 @@ class DraftsTest implements Outbox {
 
     @Test
     void fewLargeOrWokenQueriesAreNotDrafted() {
-        drafts.make(queue(31, 1));
+        drafts.make(queue(31, 1), Intake.TURN);
         assertThat(drafts.standing(0)).isNull();
-        drafts.make(queue(100, 20));
+        drafts.make(queue(100, 20), Intake.TURN);
         assertThat(drafts.standing(0)).isNull();
 
         List<Attempt> due = queue(100, 1);
         due.get(40).waits = 1;
-        drafts.make(due);
+        drafts.make(due, Intake.TURN);
         assertThat(drafts.standing(39)).isNotNull();
         assertThat(drafts.standing(40)).isNull();
     }
