@@ -22,7 +22,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -71,17 +73,22 @@ class NoisyNeighbourIT {
         Random random = new Random(1);
         List<CompletableFuture<HttpResponse<String>>> flood = new ArrayList<>();
         List<CompletableFuture<HttpResponse<String>>> light = new ArrayList<>();
+        Queue<Long> waitsMs = new ConcurrentLinkedQueue<>();
         for (int step = 0; step < 100; step++) {
             int first = 20 * step;
             flood.add(batch(IntStream.range(first, first + 20)
                     .mapToObj(i -> wide("wide" + i, random))
                     .toList()));
             flood.add(send("POST", "/v1/quote", wide("quote", random)));
-            light.add(submit(small("light" + step, "light")));
+            long sentAt = System.nanoTime();
+            light.add(submit(small("light" + step, "light"))
+                    .whenComplete((reply, fault) -> waitsMs.add((System.nanoTime() - sentAt) / 1_000_000)));
             Thread.sleep(40);
         }
 
         assertThat(light).allSatisfy(one -> assertThat(one.join().statusCode()).isEqualTo(200));
+        List<Long> sorted = waitsMs.stream().sorted().toList();
+        System.out.println("The light tenant waited " + sorted.get(49) + " ms at p50, and " + sorted.get(94) + " ms at p95.");
         assertThat(flood.stream().map(one -> one.join().body()).toList())
                 .as("the flood was more than the cell could plan")
                 .anyMatch(body -> body.contains("429"));

@@ -46,7 +46,9 @@ class TenantsIT {
     private static final TenantLimit MOVER = new TenantLimit("mover", null, 1.0, null);
     private static final TenantLimit BIDDER = new TenantLimit("bidder", null, null, 2.0);
     private static final TenantLimit OTHERS = new TenantLimit("*", 8.0, null, null);
-    private static final Topology LIMITED = TwoRegions.withTenants(TwoRegions.TOPOLOGY, ETL, MOVER, OTHERS, BIDDER);
+    private static final TenantLimit PROMISED =
+            new TenantLimit("promised", null, null, null, null, null, null, null, 0.2, Map.of("b", 40.0));
+    private static final Topology LIMITED = TwoRegions.withTenants(TwoRegions.TOPOLOGY, ETL, MOVER, OTHERS, BIDDER, PROMISED);
 
     @TempDir
     static Path folder;
@@ -98,6 +100,24 @@ class TenantsIT {
     void aClaimedValueCountsOnlyUpToTheCap() {
         assertThat(threshold(compute("capped", "bidder", 1).withValue(1e9))).isEqualTo(2);
         assertThat(threshold(compute("modest", "bidder", 0).withValue(1.5))).isEqualTo(1.5);
+    }
+
+    @Test
+    @Order(4)
+    void guaranteedCoresAndABudgetHoldInBothCells() {
+        Input atB = new Input("", List.of("b"), 0, 40, 0, false, null, List.of("b"));
+        Query large = Query.of("rival@c", 60, List.of(atB)).withTenant("bidder").withMaxWaitS(3);
+        assertThat(await(client.submit(large)).mayRun()).isTrue();
+        assertThat(reason(large.withId("rival@a"))).isEqualTo(Reasons.NO_CAPACITY);
+        assertThat(await(client.submit(large.withId("own@c").withTenant("promised"))).mayRun()).isTrue();
+        Stream.of("rival@c", "own@c").forEach(id -> await(client.cancel(id)));
+
+        for (int i = 0; i < 3; i++) {
+            Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(10);
+            assertThat(await(client.submit(moving)).mayRun()).isTrue();
+            await(client.complete(moving.id(), null));
+        }
+        assertThat(reason(transfer("spent", 1).withTenant("promised").withMaxWaitS(2))).isEqualTo(Reasons.OVER_BUDGET);
     }
 
     @Test
