@@ -35,7 +35,12 @@ final class Booking {
 
     Timeline.Timeout timeout = Timeline.Timeout.NONE;
 
-    Booking(Attempt attempt, Decision.Admission admission, Claims claims, @Nullable Map<String, Long> guaranteed, long provenSince) {
+    Booking(
+            Attempt attempt,
+            Decision.Admission admission,
+            Claims claims,
+            @Nullable Map<String, Long> guaranteed,
+            long provenSince) {
         this.guaranteed = guaranteed;
         this.attempt = attempt;
         this.admission = admission;

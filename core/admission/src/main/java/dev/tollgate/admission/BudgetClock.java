@@ -19,7 +19,8 @@ final class BudgetClock {
 
     private static boolean holdsBills(ResourceStates stocks) {
         for (int resource = 0; resource < stocks.count(); resource++) {
-            if (stocks.get(resource).reserved > 0 && stocks.get(resource).resource.isBudget()) {
+            if (stocks.get(resource).reserved > 0
+                    && stocks.get(resource).resource.isBudget()) {
                 return true;
             }
         }

@@ -1,14 +1,8 @@
 package dev.tollgate.admission;
 
 import dev.tollgate.ledger.Claims;
-import dev.tollgate.model.Decision;
-import dev.tollgate.model.Estate;
-import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
-import dev.tollgate.model.TenantLimit;
-import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Planner;
-import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;

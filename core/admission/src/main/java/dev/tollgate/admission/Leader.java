@@ -152,6 +152,9 @@ public final class Leader {
         leaseClock.tickIfDue(reclaiming || stocks.books().liveLeases() > 0);
         reviewChanges();
         pipeline.proposeSecured();
+        if (pipeline.plansAreSlow()) {
+            term.proposals().flushIfDue(wallMs);
+        }
         pipeline.planSome();
         reviewChanges();
         settleLoans();

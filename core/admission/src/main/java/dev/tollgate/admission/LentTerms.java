@@ -83,7 +83,9 @@ final class LentTerms {
     private boolean holdsMoreThan(Map<Integer, Long> amounts, Peer borrower) {
         for (int resource : owned()) {
             long outstanding = stocks.books().loans().outstanding(resource, borrower.cell);
-            if (outstanding > 0 && !stocks.get(resource).resource.isBudget() && outstanding > amounts.getOrDefault(resource, 0L)) {
+            if (outstanding > 0
+                    && !stocks.get(resource).resource.isBudget()
+                    && outstanding > amounts.getOrDefault(resource, 0L)) {
                 return true;
             }
         }

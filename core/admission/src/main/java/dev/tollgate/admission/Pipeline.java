@@ -76,6 +76,7 @@ final class Pipeline implements Booking.Listener {
     private final StallDetector stalls;
     private final ProofOfLife proofs;
     private final Deque<Booking> secured = new ArrayDeque<>();
+    private long slowTurnAt = Timeline.LONG_AGO;
     private long waitersRestUntil = Timeline.LONG_AGO;
 
     Pipeline(LeaderContext term, Listener listener) {
@@ -107,12 +108,21 @@ final class Pipeline implements Booking.Listener {
 
     /** One turn of planning: new queries in fair order, and then some that have waited. */
     void planSome() {
+        long before = term.outbox().stopwatch();
         if (!intake.isEmpty() && !term.proposals().backedUp()) {
             planArrivals(intake.takeTurn());
         }
         if (waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
             planWaiters();
         }
+        if (term.outbox().stopwatch() - before > 2 * Intake.TURN) {
+            slowTurnAt = time.now();
+        }
+    }
+
+    /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */
+    boolean plansAreSlow() {
+        return time.now() - slowTurnAt < Timeline.SECOND;
     }
 
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
@@ -151,7 +161,8 @@ final class Pipeline implements Booking.Listener {
         attempt.moveTo(SECURING);
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
-        Booking booking = new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), plan.guaranteed(), provenSince);
+        Booking booking =
+                new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), plan.guaranteed(), provenSince);
         attempt.booking = booking;
         running.add(attempt.query, claims, attempt.expectedS);
         timeouts.foundRoom(attempt);
@@ -372,8 +383,7 @@ final class Pipeline implements Booking.Listener {
     }
 
     private Plan planNow(Query query, double threshold) {
-        return takeovers.plan(
-                query, () -> checked(query, tenants.plan(query, threshold, pricing::plan)));
+        return takeovers.plan(query, () -> checked(query, tenants.plan(query, threshold, pricing::plan)));
     }
 
     /** Adds what the planner does not see: quotas, and cells that do not answer. */

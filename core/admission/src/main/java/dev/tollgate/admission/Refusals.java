@@ -19,7 +19,9 @@ final class Refusals {
             ResourceState stock = stocks.get(claims.resources()[claim]);
             long needed = claims.amounts()[claim];
             if (stock.resource.kind() == Resource.Kind.QUOTA && needed > stock.free()) {
-                return needed <= stock.capacity() || stock.resource.isPool() ? lost(query, stock, needed) : exceedsQuota(query, stock, needed);
+                return needed <= stock.capacity() || stock.resource.isPool()
+                        ? lost(query, stock, needed)
+                        : exceedsQuota(query, stock, needed);
             }
         }
         return null;

@@ -56,7 +56,9 @@ final class SitePools implements AvailableCapacity {
             @Override
             public long free(int resource) {
                 long free = stocks.free(resource);
-                return isSite(resource) ? Math.min(free, ownFree(stocks.get(resource).resource.name())) : free;
+                return isSite(resource)
+                        ? Math.min(free, ownFree(stocks.get(resource).resource.name()))
+                        : free;
             }
 
             @Override

@@ -61,8 +61,7 @@ public final class Takeovers {
         if (leases.find(query.replaces()) == null) {
             String message = "The query that it replaces, " + query.replaces()
                     + ", is not held. Submit it under a new ID, without replaces.";
-            return Plan.refusing(
-                    new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
+            return Plan.refusing(new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
         }
         Claims freed = freedBy(query);
         shift(freed, -1);

@@ -40,8 +40,10 @@ public record Claims(int[] resources, long[] amounts) {
             return more.size() == 0 ? this : more;
         }
         return new Claims(
-                IntStream.concat(Arrays.stream(resources), Arrays.stream(more.resources)).toArray(),
-                LongStream.concat(Arrays.stream(amounts), Arrays.stream(more.amounts)).toArray());
+                IntStream.concat(Arrays.stream(resources), Arrays.stream(more.resources))
+                        .toArray(),
+                LongStream.concat(Arrays.stream(amounts), Arrays.stream(more.amounts))
+                        .toArray());
     }
 
     /** 0 if the resource is not claimed. */

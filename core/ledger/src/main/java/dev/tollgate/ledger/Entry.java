@@ -9,7 +9,6 @@ import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
 import java.util.List;
 import java.util.Map;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a cell's log. Resources and cells are indexes into the estate. The type names are a stored format. */
@@ -42,8 +41,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
 public sealed interface Entry {
-    /** @param guaranteed by site, the millicores that come out of the tenant's guarantees */
-    record Admit(Query query, Decision.Admission decision, @Nullable Map<String, Long> guaranteed) implements Entry {
+    /** By site, {@code guaranteed} gives the millicores that come out of the tenant's guarantees. */
+    record Admit(
+            Query query,
+            Decision.Admission decision,
+            @Nullable Map<String, Long> guaranteed) implements Entry {
         public Admit(Query query, Decision.Admission decision) {
             this(query, decision, null);
         }

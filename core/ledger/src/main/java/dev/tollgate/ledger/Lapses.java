@@ -58,7 +58,7 @@ final class Lapses {
             long lent = loans.lent(resource, borrower);
             // The borrower may have spent all that it has of a budget, and money does not come back.
             if (!accounts.estate().resource(resource).isBudget()) {
-            accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
+                accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
             }
         }
         return Accounts.DONE;

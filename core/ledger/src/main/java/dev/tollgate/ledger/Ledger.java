@@ -104,7 +104,7 @@ public final class Ledger {
                 leases.stored(),
                 progress,
                 books.custody(),
- spending.stored());
+                spending.stored());
     }
 
     private Outcome apply(Entry entry) {
@@ -183,7 +183,8 @@ public final class Ledger {
         if (query.replaces() != null && replaced == null) {
             return new Outcome.Refused("the query that it replaces is not held by its tenant");
         }
-        String obstacle = accounts.obstacle(claims.plus(bill), replaced == null ? Claims.NONE : replaced.claims, query.leaseS());
+        String obstacle =
+                accounts.obstacle(claims.plus(bill), replaced == null ? Claims.NONE : replaced.claims, query.leaseS());
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }

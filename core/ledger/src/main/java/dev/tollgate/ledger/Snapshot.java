@@ -27,7 +27,7 @@ public record Snapshot(
         List<HeldLease> leases,
         Progress progress,
         Custody custody,
- List<Spending.Spent> spent) {
+        List<Spending.Spent> spent) {
     /** The first release stored none of the last three. */
     public Snapshot {
         progress = requireNonNullElseGet(progress, () -> Progress.from(epoch, batchSeq));
@@ -71,6 +71,6 @@ public record Snapshot(
                 List.of(),
                 Progress.from(-1, 0),
                 custody,
- List.of());
+                List.of());
     }
 }

@@ -70,7 +70,8 @@ public final class Spending {
     }
 
     private BillingPeriod periodOf(int resource) {
-        return requireNonNull(BillingPeriod.of(accounts.estate().resource(resource).name()));
+        return requireNonNull(
+                BillingPeriod.of(accounts.estate().resource(resource).name()));
     }
 
     private static Claims claim(int resource, long amount) {

@@ -87,9 +87,7 @@ public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHear
 
     /** Half, so that the loss of any one cell leaves the other half. */
     public static long standingShare(Resource resource) {
-        return resource.isTenantQuota() && resource.capacity() != Estate.UNLIMITED
-                ? resource.capacity() / 2
-                : 0;
+        return resource.isTenantQuota() && resource.capacity() != Estate.UNLIMITED ? resource.capacity() / 2 : 0;
     }
 
     public @Nullable Granted grantedTo(int borrower) {

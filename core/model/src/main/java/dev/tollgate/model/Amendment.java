@@ -143,7 +143,11 @@ public final class Amendment {
 
     private void giveQuotas(String tenant, int heir) {
         List<String> current = quotas(topology);
-        List<String> owned = Stream.of(Resource.coreQuotaName(tenant), Resource.bandwidthQuotaName(tenant), BillingPeriod.DAY.budgetName(tenant), BillingPeriod.MONTH.budgetName(tenant))
+        List<String> owned = Stream.of(
+                        Resource.coreQuotaName(tenant),
+                        Resource.bandwidthQuotaName(tenant),
+                        BillingPeriod.DAY.budgetName(tenant),
+                        BillingPeriod.MONTH.budgetName(tenant))
                 .filter(quota -> current.contains(quota) || resources.contains(quota))
                 .toList();
         if (owned.isEmpty()) {

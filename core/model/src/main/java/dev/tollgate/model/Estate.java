@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -123,7 +123,8 @@ public final class Estate {
     /** Those that have, or have had, a quota that the cell owns. */
     public List<String> tenantsOwnedBy(int cell) {
         return Arrays.stream(ownedBy(cell))
-                .filter(index -> resources[index].kind() == Resource.Kind.QUOTA && isOpen(index))
+                .filter(index ->
+                        resources[index].kind() == Resource.Kind.QUOTA && !resources[index].isPool() && isOpen(index))
                 .mapToObj(index -> resources[index].name().split(":", 2)[1])
                 .distinct()
                 .toList();

@@ -26,9 +26,9 @@ public record TenantLimit(
         @Nullable Double defaultMaxWaitS,
         @Nullable Double maxLeaseS,
         @Nullable Double maxQueryUsd,
- @Nullable Double maxDailyUsd,
- @Nullable Double maxMonthlyUsd,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Double> guaranteedCores) {
+        @Nullable Double maxDailyUsd,
+        @Nullable Double maxMonthlyUsd,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Double> guaranteedCores) {
     /** Stands for all the tenants that are not listed. They share its cores and bandwidth. */
     public static final String OTHERS = "*";
 

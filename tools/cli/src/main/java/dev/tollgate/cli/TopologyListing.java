@@ -1,8 +1,8 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
@@ -95,10 +95,25 @@ final class TopologyListing {
         for (TenantLimit limit : estate.topology().tenants()) {
             quota(table, limit.name(), "max_cores", limit.maxCores(), Resource.coreQuotaName(limit.name()));
             quota(table, limit.name(), "max_gbps", limit.maxGbps(), Resource.bandwidthQuotaName(limit.name()));
-            quota(table, limit.name(), "max_daily_usd", limit.maxDailyUsd(), BillingPeriod.DAY.budgetName(limit.name()));
-            quota(table, limit.name(), "max_monthly_usd", limit.maxMonthlyUsd(), BillingPeriod.MONTH.budgetName(limit.name()));
-            limit.guaranteedCores().forEach((site, cores) ->
-                    quota(table, limit.name(), "guaranteed at " + site, cores, Guarantees.ownPool(site, limit.name())));
+            quota(
+                    table,
+                    limit.name(),
+                    "max_daily_usd",
+                    limit.maxDailyUsd(),
+                    BillingPeriod.DAY.budgetName(limit.name()));
+            quota(
+                    table,
+                    limit.name(),
+                    "max_monthly_usd",
+                    limit.maxMonthlyUsd(),
+                    BillingPeriod.MONTH.budgetName(limit.name()));
+            limit.guaranteedCores()
+                    .forEach((site, cores) -> quota(
+                            table,
+                            limit.name(),
+                            "guaranteed at " + site,
+                            cores,
+                            Guarantees.ownPool(site, limit.name())));
             setting(table, limit, "max_value", limit.maxValue());
             setting(table, limit, "max_lease_s", limit.maxLeaseS());
             setting(table, limit, "max_query_usd", limit.maxQueryUsd());

@@ -24,8 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,7 +88,8 @@ class NoisyNeighbourIT {
 
         assertThat(light).allSatisfy(one -> assertThat(one.join().statusCode()).isEqualTo(200));
         List<Long> sorted = waitsMs.stream().sorted().toList();
-        System.out.println("The light tenant waited " + sorted.get(49) + " ms at p50, and " + sorted.get(94) + " ms at p95.");
+        System.out.println(
+                "The light tenant waited " + sorted.get(49) + " ms at p50, and " + sorted.get(94) + " ms at p95.");
         assertThat(flood.stream().map(one -> one.join().body()).toList())
                 .as("the flood was more than the cell could plan")
                 .anyMatch(body -> body.contains("429"));

@@ -48,7 +48,8 @@ class TenantsIT {
     private static final TenantLimit OTHERS = new TenantLimit("*", 8.0, null, null);
     private static final TenantLimit PROMISED =
             new TenantLimit("promised", null, null, null, null, null, null, null, 0.2, Map.of("b", 40.0));
-    private static final Topology LIMITED = TwoRegions.withTenants(TwoRegions.TOPOLOGY, ETL, MOVER, OTHERS, BIDDER, PROMISED);
+    private static final Topology LIMITED =
+            TwoRegions.withTenants(TwoRegions.TOPOLOGY, ETL, MOVER, OTHERS, BIDDER, PROMISED);
 
     @TempDir
     static Path folder;
@@ -109,7 +110,9 @@ class TenantsIT {
         Query large = Query.of("rival@c", 60, List.of(atB)).withTenant("bidder").withMaxWaitS(3);
         assertThat(await(client.submit(large)).mayRun()).isTrue();
         assertThat(reason(large.withId("rival@a"))).isEqualTo(Reasons.NO_CAPACITY);
-        assertThat(await(client.submit(large.withId("own@c").withTenant("promised"))).mayRun()).isTrue();
+        assertThat(await(client.submit(large.withId("own@c").withTenant("promised")))
+                        .mayRun())
+                .isTrue();
         Stream.of("rival@c", "own@c").forEach(id -> await(client.cancel(id)));
 
         for (int i = 0; i < 3; i++) {
@@ -117,7 +120,8 @@ class TenantsIT {
             assertThat(await(client.submit(moving)).mayRun()).isTrue();
             await(client.complete(moving.id(), null));
         }
-        assertThat(reason(transfer("spent", 1).withTenant("promised").withMaxWaitS(2))).isEqualTo(Reasons.OVER_BUDGET);
+        assertThat(reason(transfer("spent", 1).withTenant("promised").withMaxWaitS(2)))
+                .isEqualTo(Reasons.OVER_BUDGET);
     }
 
     @Test

@@ -8,9 +8,9 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Promise 3: only a live admission is released, and a cell's books always hold just what its live admissions do. */
 public final class ReleasedOnce implements Invariant {

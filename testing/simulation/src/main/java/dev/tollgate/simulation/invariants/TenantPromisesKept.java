@@ -32,7 +32,9 @@ public final class TenantPromisesKept implements Invariant {
             live.remove(release.id());
         } else if (event instanceof Event.Admit admit) {
             Placement placement = admit.decision().placement();
-            live.put(admit.id(), new Live(admit.query().tenant(), placement.reserved().millicores()));
+            live.put(
+                    admit.id(),
+                    new Live(admit.query().tenant(), placement.reserved().millicores()));
             promised.sites().forEach(this::checkGuarantees);
             promised.tenants().stream()
                     .filter(tenant -> tenant.name().equals(admit.query().tenant()))
@@ -58,7 +60,8 @@ public final class TenantPromisesKept implements Invariant {
     /** Each tenant counts with what it holds or with its guarantee, whichever is more. */
     private void checkGuarantees(Site site) {
         Map<String, Long> counted = new HashMap<>();
-        live.values().forEach(one -> counted.merge(one.tenant, one.millicores.getOrDefault(site.name(), 0L), Long::sum));
+        live.values()
+                .forEach(one -> counted.merge(one.tenant, one.millicores.getOrDefault(site.name(), 0L), Long::sum));
         for (TenantLimit tenant : promised.tenants()) {
             double cores = tenant.guaranteedCores().getOrDefault(site.name(), 0.0);
             counted.merge(tenant.name(), Math.round(cores * 1000), Math::max);

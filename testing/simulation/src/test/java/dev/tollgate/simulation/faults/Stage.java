@@ -38,8 +38,7 @@ final class Stage {
 
     Stage(Topology topology, int cells, long seed) {
         dice = new Dice(seed);
-        ClusterConfig charter =
-                ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
+        ClusterConfig charter = ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
         estate = new Estate(charter);
         world = new World(estate, Policies.named(Policies.DEFAULT));
         scheduler = world.scheduler();

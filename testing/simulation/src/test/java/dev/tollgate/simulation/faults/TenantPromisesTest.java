@@ -61,7 +61,9 @@ class TenantPromisesTest {
 
         stage.world.groups().forEach(group -> group.leader().crash());
         stage.runFor(15);
-        assertThat(spend(stage)).as("with new leaders, once the leases have ended").isEqualTo(20);
+        assertThat(spend(stage))
+                .as("with new leaders, once the leases have ended")
+                .isEqualTo(20);
 
         passDays(stage, 1);
         assertThat(spend(stage)).as("the rest of the month's").isEqualTo(30);
@@ -75,7 +77,9 @@ class TenantPromisesTest {
         stage.watch(new TenantPromisesKept(stage.estate.topology()));
         assertThat(spend(stage)).isEqualTo(20);
         for (int cell = 0; cell < 3; cell++) {
-            int[] sites = stage.estate.cells().get(cell).sites().stream().mapToInt(stage.estate::siteIndex).toArray();
+            int[] sites = stage.estate.cells().get(cell).sites().stream()
+                    .mapToInt(stage.estate::siteIndex)
+                    .toArray();
             stage.world.network().isolate(sites);
             stage.runFor(120);
             spend(stage);
@@ -141,7 +145,9 @@ class TenantPromisesTest {
     }
 
     private static long admitted(Stage stage, String tenant) {
-        return stage.admitted.stream().filter(one -> one.event().query().tenant().equals(tenant)).count();
+        return stage.admitted.stream()
+                .filter(one -> one.event().query().tenant().equals(tenant))
+                .count();
     }
 
     private static Stage stage(int cells, TenantLimit... tenants) {
@@ -155,7 +161,12 @@ class TenantPromisesTest {
     }
 
     private static TenantLimit tenant(
-            String name, Double leaseS, Double queryUsd, Double dailyUsd, Double monthlyUsd, Map<String, Double> cores) {
+            String name,
+            Double leaseS,
+            Double queryUsd,
+            Double dailyUsd,
+            Double monthlyUsd,
+            Map<String, Double> cores) {
         return new TenantLimit(name, null, null, null, null, leaseS, queryUsd, dailyUsd, monthlyUsd, cores);
     }
 }

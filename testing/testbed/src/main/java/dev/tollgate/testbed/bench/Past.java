@@ -120,7 +120,8 @@ final class Past {
                     empty.fencedAtMs(),
                     List.of(),
                     empty.progress(),
-                    empty.custody(), List.of());
+                    empty.custody(),
+                    List.of());
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }
     }
