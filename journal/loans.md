@@ -42,6 +42,8 @@ would strand two and a half times as much for 4 ms. The variants differ only in 
 
 ## Taking back what a lost cell holds
 
+This was the first release's choice. [lapsing-loans.md](lapsing-loans.md) replaced it.
+
 Loans that lapse would return it without an operator, but only if a cut-off borrower also stopped renewing leases that
 rest on them. An election in the owner's cell would then end other cells' running queries. So loans never lapse, and an
 operator fences a cell that is gone.
