@@ -112,7 +112,7 @@ final class Admission {
         labels.put("expected_core_s", String.format(Locale.ROOT, "%.3f", demand.expectedCoreS));
         labels.compute("job", (key, none) -> setting("job"));
         return new Query(
-                (tenant == null ? "" : tenant + ":") + "spark-" + UUID.randomUUID() + "@" + settings.home(),
+                (tenant == null ? "" : tenant + ":") + "spark-" + UUID.randomUUID() + idSuffix(),
                 demand.durationS,
                 Settings.number("value", setting("value"), 1, 0, Query.MAX_VALUE),
                 tenant == null ? application.context.sparkUser() : tenant,
@@ -124,6 +124,13 @@ final class Admission {
                 List.copyOf(computeSites),
                 false,
                 demand.inputs);
+    }
+
+    /** A replacement must have the home of the query that it replaces. */
+    private String idSuffix() {
+        return held == null
+                ? BlockingClient.await(application.client.idSuffix(application.settings.home()))
+                : held.id().substring(held.id().indexOf('@'));
     }
 
     /** One that an analyst may change with SET, or a thread for its own queries with a local property. */

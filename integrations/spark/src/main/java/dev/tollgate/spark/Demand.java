@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.execution.LocalLimitExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec;
@@ -25,8 +26,11 @@ final class Demand {
     /** For a shape that has not run: a core works through 50 MB a second. */
     private static final double DEFAULT_CORE_S_PER_GB = 20;
 
-    /** A transfer is paced over the planned time, so a few bytes are declared as more to arrive at once. */
-    private static final double LEAST_GB = 64e-6;
+    /** Anything smaller is declared as this, so that a few more rows need no resize. */
+    private static final double LEAST_GB = 8e-6;
+
+    /** What a new shape is taken to make if it ends in a summary. */
+    private static final double SUMMARY_GB = 64e-6;
 
     private static final double LEAST_DURATION_S = 0.5;
     private static final String HOME_GROUP = "home";
@@ -119,8 +123,15 @@ final class Demand {
     /** Returns its cores. */
     private int addToRun(Work work) {
         Usage expected = expect(work);
-        int cores = (int) Math.max(
-                1, Math.min(application.mostCores(), Math.ceil(expected.coreS() / application.settings.targetS())));
+        // Each link has the whole planned time for its bytes, so a join must read from all its folders at once.
+        long folders = work.shards.stream()
+                .collect(Collectors.groupingBy(shard -> shard.scan().id(), Collectors.counting()))
+                .values()
+                .stream()
+                .max(Long::compare)
+                .orElse(1L);
+        double wanted = Math.max((double) folders, Math.ceil(expected.coreS() / application.settings.targetS()));
+        int cores = (int) Math.max(1, Math.min(application.mostCores(), wanted));
         int first = inputs.size();
         Map<Fragment, Integer> broadcasts = new HashMap<>();
         byWork.put(work, new Inputs(first, broadcasts, Map.of()));
@@ -204,7 +215,7 @@ final class Demand {
                         work.inputGb() * DEFAULT_CORE_S_PER_GB,
                         0,
                         summary
-                                ? 0
+                                ? SUMMARY_GB
                                 : work.shards.stream()
                                                 .mapToLong(application.columnShares::bytesRead)
                                                 .sum()

@@ -74,6 +74,8 @@ record Demo(Trial trial) {
         }
         Set<String> tooFast = meter.above(bill.reserved("kbps"));
         checks.that(tooFast.isEmpty(), tooFast + " ran above the reserved rate");
+        boolean large = meter.total().values().stream().anyMatch(bytes -> bytes > 400_000);
+        checks.that(!large || !meter.above(Map.of()).isEmpty(), "the meter would miss a link that nothing reserved");
         meter.total().forEach((link, carried) -> {
             long measured = bill.measuredBytes().getOrDefault(link, 0L);
             checks.that(

@@ -1,6 +1,7 @@
 package dev.tollgate.sparktrial;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,12 @@ record Overhead(Trial trial) {
         Map<String, List<Double>> placedMs = new HashMap<>();
         try (Analyst plain = trial.spark.analyst("plain", trial.lake, HALF);
                 Analyst placed = trial.placed(HALF)) {
+            Analyst.Reply unplaced = plain.send("unplaced", "SELECT count(DISTINCT id) FROM shipments")
+                    .join();
+            trial.checks.that(
+                    unplaced.shuffledBytes() > 0
+                            && Collections.max(unplaced.tasksAtOnce().values()) > 1,
+                    "the demo's checks would miss a query that ignores its placement");
             for (int run = 0; run < WARM_UPS + RUNS; run++) {
                 for (Statement statement : Statement.all()) {
                     plainMs.computeIfAbsent(statement.name(), name -> new ArrayList<>())

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Sends the same queries at the same times, faster than the links can carry them, with and without Tollgate. */
 record Overload(Processes processes, Trial trial) {
     static final double GBPS = Double.parseDouble(System.getenv().getOrDefault("LINK_GBPS", "0.01"));
-    private static final double PER_S = Double.parseDouble(System.getenv().getOrDefault("QUERIES_PER_S", "2"));
+    private static final double PER_S = Double.parseDouble(System.getenv().getOrDefault("QUERIES_PER_S", "5"));
     private static final long SEED = Long.parseLong(System.getenv().getOrDefault("SEED", "1"));
     private static final int SECONDS = 120;
     private static final int DEADLINE_S = 15;
