@@ -30,6 +30,9 @@ It must survive a new leader, a restart and a refilled disk. These were weighed 
 | New event types for incidents. | Released clients of `/v1/events` fail on a type that they do not know. |
 | Count between the ledger and the history, and save the counts with each checkpoint. | Chosen. Events are counted as objects. Refills and backups carry the file with no further code. |
 
+Counting costs each replica about 0.7 µs for a query and its release: 2.6 ± 0.4 µs against 1.9 ± 0.2 for applying alone, by
+`testing/benchmarks/run jmh LedgerBenchmark.apply` on a busy machine.
+
 Incidents go through the log as one record that holds all the leader's present problems. A list, and not a start and an
 end, means that a new leader need not know what the last one said. It waits 3 s before its first, or it would close every
 incident that it had not yet noticed.

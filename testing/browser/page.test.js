@@ -295,6 +295,18 @@ test("lost workers are marked on the map, and an unknown figure is not a number"
   await opened.close();
 });
 
+test("a tenant's row has its use of a guarantee", async () => {
+  const view = busyView(TOPOLOGY);
+  const pool = { name: "guaranteed:a:etl", capacity: 40_000, healthy: 40_000, reserved: 10_000 };
+  view.resources.push({ ...view.resources[0], ...pool });
+  const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
+  day.tenants = [{ ...day.tenants[0], tenant: "etl", limit: { name: "etl", guaranteed_cores: { a: 40 } } }];
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/capacity": view, "/v1/activity": day });
+  await opened.locator("#tenant-rows tr", { hasText: "guaranteed:a 25% of 40 cores" }).waitFor();
+  assert.doesNotMatch(await opened.textContent("#tenant-rows"), /NaN/);
+  await opened.close();
+});
+
 test("a paused node is named, and its figures are not passed off as fresh", async () => {
   cluster.signalOwnNode("SIGSTOP");
   await shows("body.stale #stale", new RegExp(`${cluster.node}, does not answer.* \\d+ s ago`));

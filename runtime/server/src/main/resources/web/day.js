@@ -2,7 +2,7 @@ import { get, poll } from "./api.js";
 import { bars, meter, spread } from "./charts.js";
 import { action, byId, hint, html, render, table } from "./dom.js";
 import { showDayTotals } from "./totals.js";
-import { clock, count, dollars, duration, number, sum } from "./units.js";
+import { amount, caveat, clock, count, dollars, duration, fillOf, fillText, number, sum } from "./units.js";
 
 const PERIOD_MS = 5000;
 const LEAST_SLOTS = 4;
@@ -12,6 +12,11 @@ const MARGIN_MS = 5000;
 
 const unfolded = new Set();
 let latest = null;
+let quotas = [];
+
+export function useQuotas(inForce) {
+  quotas = inForce;
+}
 
 document.addEventListener("click", (event) => {
   const name = event.target.dataset?.unfold;
@@ -103,6 +108,16 @@ function incidentRow({ start, end, message, seen_by: cells }) {
   ];
 }
 
+/** Its use of the limits that have no column: budgets and guarantees. Their names end in the tenant's. */
+function otherQuotas(tenant) {
+  return quotas.flatMap((quota) => {
+    const [, kind, owner] = quota.name.match(/^(usd-day|usd-month|guaranteed:[^:]+):(.*)$/s) ?? [];
+    if (!kind || owner !== tenant) return [];
+    const text = `${kind} ${fillText(quota)} of ${amount(quota.name, quota.capacity)} ${caveat(quota)}`;
+    return html("div", {}, hint(text.trim()), quota.figures === "unknown" ? [] : meter(fillOf(quota)));
+  });
+}
+
 function tenantRow(use, first) {
   const { tenant, limit } = use;
   const { name, max_cores: maxCores, max_gbps: maxGbps, ...otherLimits } = limit ?? {};
@@ -112,11 +127,14 @@ function tenantRow(use, first) {
       : [`${number(held)} of ${number(most)}`, name === "*" ? hint(" shared") : [], meter(most > 0 ? held / most : 1)];
   const cores = use.mean_millicores.slice(first).map((millicores) => millicores / 1e3);
   const reasons = Object.entries(use.refused).sort(([, a], [, b]) => b - a);
-  const terms = Object.entries(otherLimits).map(([field, value]) => `${field} ${number(value)}`);
+  const terms = Object.entries(otherLimits)
+    .filter(([, value]) => typeof value === "number")
+    .map(([field, value]) => `${field} ${number(value)}`);
   return [
     [
       action({ list: "running", tenant }, tenant),
       terms.length > 0 ? html("div", { class: "hint" }, terms.join(", ")) : [],
+      otherQuotas(name),
     ],
     count(use.running),
     against(use.millicores / 1e3, maxCores),

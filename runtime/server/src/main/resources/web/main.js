@@ -1,13 +1,13 @@
 import { get, poll } from "./api.js";
-import "./day.js";
+import { useQuotas } from "./day.js";
 import { byId, html, render } from "./dom.js";
 import "./list.js";
 import { showResources, showTopology } from "./map.js";
 import { showRates } from "./rates.js";
 import "./search.js";
-import { showTables } from "./tables.js";
+import { isLimited, showTables } from "./tables.js";
 import { showNowTotals } from "./totals.js";
-import { clock, duration } from "./units.js";
+import { clock, duration, isQuota } from "./units.js";
 
 const PERIOD_MS = 1000;
 /** A node waits 2 s for a silent cell. After a longer silence than that and a period, the node itself is at fault. */
@@ -33,6 +33,7 @@ async function refresh() {
     showResources(view.resources);
     showRates(view.cells, performance.now());
     showTables(view);
+    useQuotas(view.resources.filter((resource) => isQuota(resource.name) && isLimited(resource)));
     showNowTotals(view.cells);
     fresh = { atMs: performance.now(), time: Date.now(), summary: summarise(view) };
     failure = null;

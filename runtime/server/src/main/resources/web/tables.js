@@ -5,11 +5,13 @@ const MOST_ROWS = 8;
 /** A limit that was removed stays a resource, with this capacity. */
 const LIFTED_QUOTA = 2 ** 55;
 
+export const isLimited = ({ capacity }) => capacity < LIFTED_QUOTA;
+
 export function showTables({ cells, resources, loans, problems }) {
   showProblems(problems);
   render(byId("cells"), table(["cell", "leader", "replicas", "running>", "waiting>"], cells.map(cellRow)));
   const rank = (resource) => (resource.figures === "unknown" ? -1 : fillOf(resource));
-  const limited = resources.filter(({ capacity }) => capacity < LIFTED_QUOTA);
+  const limited = resources.filter(isLimited);
   render(byId("fullest"), resourceTable(limited.sort((a, b) => rank(b) - rank(a)).slice(0, MOST_ROWS)));
   showIdle(resources.filter(({ stranded, held }) => stranded > 0 || held > 0));
   const empty = cells.every((cell) => cell.reachable)
