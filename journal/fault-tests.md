@@ -224,5 +224,5 @@ No scenario, simulation check or model changed, and the audit changed only in ho
 | Bursts with no schedule | Weaker: one exact case became fewer than 20 mistakes in 200 random ones. |
 | `LeaderTest` | Two refusals got 600 ms, in place of 400 and 10, for the second look. Restored: only room that another cell holds is now doubted. |
 | `ThrottleTest` | The wait must be half as long, but only in the last 5 s of 10. The earlier bound on open queries is back beside it. |
-| `RoutingTest` | It skips other messages while it waits for the news. |
+| `RoutingTest` | It skipped other messages while it waited for the news. Restored: each must come within 20 s, and only the echoes of standby probes are passed over. |
 | `Receipts` calls a short stream short, whichever note comes first | As strict. A whole stream with a wrong checksum is still called changed. |
