@@ -39,7 +39,9 @@ export const isQuota = (name) => name.includes(":");
 /** Turns millicores, kbit/s or millionths of a dollar into cores, Gbit/s or dollars. */
 export const amount = (name, value) => {
   if (/^usd-(day|month):/.test(name)) return `$${number(value / 1e6)}`;
-  return isLink(name) || name.startsWith("bandwidth:") ? `${number(value / 1e6)} Gbit/s` : `${number(value / 1e3)} cores`;
+  return isLink(name) || name.startsWith("bandwidth:")
+    ? `${number(value / 1e6)} Gbit/s`
+    : `${number(value / 1e3)} cores`;
 };
 
 /** Of what is healthy. What still drains to a capacity of nothing counts as full. */
