@@ -89,11 +89,7 @@ final class Inheritance {
         if (!books.fenced(cell)) {
             return false;
         }
-        long leasesEndInS = stocks.estate().moves().stream()
-                .filter(move -> move.to() == heir)
-                .findFirst()
-                .orElseThrow()
-                .leasesEndInS();
+        long leasesEndInS = stocks.estate().moveTo(heir).leasesEndInS();
         long since = Math.max(books.fencedAtMs()[cell], books.custody().inheritedAtMs()[heir]);
         return books.clockMs() >= since + leasesEndInS * 1010 + 1000;
     }

@@ -1,5 +1,6 @@
 package dev.tollgate.admission;
 
+import java.util.stream.IntStream;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.CapacityView.LoanView;
 import dev.tollgate.model.CapacityView.ReplicaView;
@@ -59,6 +60,7 @@ public final class Problems {
             }
         }
         found.addAll(stranded(estate, strandedLoans, reports));
+        cells.stream().filter(CellView::fenced).forEach(cell -> found.addAll(leftWith(estate, cell.name(), reports)));
         reports.forEach(report -> found.addAll(within(estate, report)));
         return found;
     }
@@ -112,6 +114,24 @@ public final class Problems {
                 .orElse("");
     }
 
+    /** What a fenced cell still owns, and what its heirs must still withhold. */
+    private static List<Problem> leftWith(Estate estate, String name, List<CellReport> reports) {
+        int fenced = estate.cellIndex(name);
+        List<Problem> found = new ArrayList<>();
+        if (IntStream.of(estate.ownedBy(fenced)).anyMatch(index -> estate.resource(index).capacity() > 0 && !estate.isLifted(index))) {
+            found.add(new Problem(Problem.ROOM_STRANDED, name,
+                    "Stranded: the sites and quotas of the fenced cell " + name + ". Give them to another with 'tollgate cell'."));
+        }
+        estate.moves().stream()
+                .filter(move -> move.formerOwner() == fenced)
+                .map(move -> estate.successor(move.from()))
+                .filter(heir -> reports.stream().anyMatch(report -> heir < report.withheld().length && report.withheld()[heir] > 0))
+                .findFirst()
+                .ifPresent(heir -> found.add(new Problem(Problem.ROOM_STRANDED, name,
+                        "Withheld: what the fenced cell " + name + " owned, until " + estate.moveTo(heir).leasesEndInS() + " s after it moved.")));
+        return found;
+    }
+
     private static long total(Estate estate, List<LoanView> loans, Resource.Kind kind) {
         return loans.stream()
                 .filter(loan ->
@@ -125,7 +145,7 @@ public final class Problems {
         List<Problem> found = new ArrayList<>();
         for (int index = 0; index < Math.min(estate.resourceCount(), report.reachable().length); index++) {
             Resource resource = estate.resource(index);
-            if (resource.owner() != report.cell()) {
+            if (resource.owner() != report.cell() || !estate.isOpen(index)) {
                 continue;
             }
             String name = resource.name();

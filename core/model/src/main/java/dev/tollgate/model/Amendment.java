@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ public final class Amendment {
         placeNewSites();
         assignment.tenants().forEach(tenant -> giveQuotas(tenant, heir));
         listNewResources();
-        closeWhatMoved(requireNonNullElse(assignment.leasesEndInS(), (int) Query.MAX_LEASE_S));
+        closeWhatMoved(heir, requireNonNullElse(assignment.leasesEndInS(), (int) Query.MAX_LEASE_S));
         boolean same =
                 cells.equals(base.cells()) && topology.equals(base.topology()) && resources.equals(base.resources());
         return same ? base : build(base.featureLevel());
@@ -178,12 +179,18 @@ public final class Amendment {
         quotaOwners.put(quota, standing.get(index % standing.size()));
     }
 
-    private void closeWhatMoved(long leasesEndInS) {
+    /** What waits out a fenced cell by default moves once more if a shorter wait is given, so that this counts from now. */
+    private void closeWhatMoved(int heir, long leasesEndInS) {
         Estate before = new Estate(base);
+        Set<Integer> hurried = moves.stream()
+                .filter(move -> fenced(move.formerOwner()) && move.leasesEndInS() == Query.MAX_LEASE_S)
+                .filter(move -> leasesEndInS < move.leasesEndInS() && before.isOpen(move.to()))
+                .map(Ownership.Move::to)
+                .collect(Collectors.toSet());
         Estate after = new Estate(build(base.featureLevel()));
         for (int index = 0; index < before.resourceCount(); index++) {
             Resource old = before.resource(index);
-            if (old.owner() != after.resource(index).owner()) {
+            if (old.owner() != after.resource(index).owner() || (old.owner() == heir && hurried.contains(index))) {
                 moves.add(new Ownership.Move(index, resources.size(), old.owner(), base.version(), leasesEndInS));
                 resources.add(old.name());
             }

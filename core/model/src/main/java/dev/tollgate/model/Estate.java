@@ -169,9 +169,19 @@ public final class Estate {
         return resourceIndex(charter.resources().get(resource));
     }
 
+    /** Whether it is a quota that the topology no longer has. */
+    public boolean isLifted(int resource) {
+        return resources[resource].capacity() == UNLIMITED;
+    }
+
     /** False for the old index of a resource that has moved. */
     public boolean isOpen(int resource) {
         return successor(resource) == resource;
+    }
+
+    /** The one by which an inherited resource came to its owner. */
+    public Ownership.Move moveTo(int resource) {
+        return moves().stream().filter(move -> move.to() == resource).findFirst().orElseThrow();
     }
 
     /** Whether the resource came to its owner by a move. */

@@ -100,6 +100,16 @@ class AmendmentTest {
         assertThat(Stream.of("q@eu1:4", "q@eu1:", "q@eu1:03", "q@eu1:x")).noneMatch(estate::knowsHomeOf);
     }
 
+    @Test
+    void theDefaultWaitForAFencedCellCanBeShortenedOnce() {
+        ClusterConfig slow = new Amendment(FIRST, List.of("eu")).assign("ap", taking(false, List.of("eu1"), List.of()));
+        Assignment word = new Assignment(false, List.of(), List.of(), null, 30);
+        ClusterConfig quick = new Amendment(slow, List.of("eu")).assign("ap", word);
+        Estate estate = new Estate(quick);
+        assertThat(estate.moveTo(estate.resourceIndex("eu1"))).matches(move -> move.leasesEndInS() == 30 && move.version() == slow.version());
+        assertThat(new Amendment(quick, List.of("eu")).assign("ap", word)).isSameAs(quick);
+    }
+
     private static Assignment taking(boolean create, List<String> sites, List<String> tenants) {
         return new Assignment(create, sites, tenants, null, null);
     }

@@ -1,5 +1,8 @@
 package dev.tollgate.audit;
 
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.Amendment;
 import static dev.tollgate.audit.Story.ANY_TIME;
 import static dev.tollgate.model.Lease.State.COMPLETED;
 import static dev.tollgate.model.Lease.State.EXPIRED;
@@ -163,5 +166,27 @@ class HistoryTest {
         assertThat(report.violations()).isZero();
         assertThat(report.passed()).isFalse();
         assertThat(report.gaps()).singleElement().asString().contains("west", "No leader.");
+    }
+
+    @Test
+    void aMovedSiteHasAnAccountUnderEachOwnerAndOneCapacity() throws IOException {
+        story.admit("before@a", 6);
+        story.held(Exchange.Op.SUBMIT, "before@a", 0, 10, 30);
+        ClusterConfig moved = new Amendment(Fixtures.charter(10), List.of())
+                .assign("west", new Assignment(false, List.of("a"), List.of(), null, null));
+        Fixtures.CELLS.forEach(cell -> story.event(cell, seq -> new Event.Amend(seq, ANY_TIME, moved)));
+        story.event("west", seq -> new Event.Capacity(seq, ANY_TIME, "a", 10_000));
+        story.admit("west", Fixtures.query("after@a:1", "a", 4), "a");
+        story.held(Exchange.Op.SUBMIT, "after@a:1", 1000, 1010, 30);
+        assertThat(story.violations()).isEmpty();
+
+        story.admit("west", Fixtures.query("heir@a:1", "a", 1), "a");
+        story.held(Exchange.Op.SUBMIT, "heir@a:1", 2000, 2010, 30);
+        assertThat(story.violations()).singleElement().asString().contains("entitled to 11000 of a");
+        story.admit("former@a", 1);
+        story.admit("west", Fixtures.query("away@a", "b", 1), "b");
+        assertThat(story.violations())
+                .anyMatch(found -> found.contains("cell east") && found.contains("but has only 0"))
+                .anyMatch(found -> found.contains("away@a is decided away from its home"));
     }
 }

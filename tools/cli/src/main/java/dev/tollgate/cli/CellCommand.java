@@ -117,7 +117,7 @@ final class CellCommand {
                 table.row(
                         after.resource(move.to()).name(),
                         owner,
-                        view.fencedCells().contains(owner)
+                        view.fencedCells().contains(owner) || move.formerOwner() == cell
                                 ? "after " + move.leasesEndInS() + " s"
                                 : "as running queries free it");
             }
