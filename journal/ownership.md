@@ -60,6 +60,12 @@ Two faults were found in this, neither by thought:
 - `faults gone-back` stopped the cell as it should, but the right disks were then refused for ever. The cell on old disks had
   elected a leader, and other nodes remembered that leader's higher term. A replica now vouches for its log only once it has served.
 
+## A fence by mistake
+
+With loans that lapse, the simulation fences a cell that is only cut off, and lets its holders renew. That is harmless for borrowed sites
+and links. It does so only where there is no quota and the level is 1: a seed at level 0 showed the owner taking back a loan that the
+cell still held, as it must where loans never lapse. Another seed showed a fenced cell answering an amendment with 503 for ever. It now says 410.
+
 ## The models
 
 The Spin models were written after the code, not before, and found nothing that the simulation had not. `moves.pml` holds in 45,821 states, and

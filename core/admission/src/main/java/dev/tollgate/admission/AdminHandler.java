@@ -52,7 +52,7 @@ final class AdminHandler {
             return;
         }
         if (!mayAmend()) {
-            reply.accept(NOT_THE_AMENDER);
+            reply.accept(whyNotAmending());
             return;
         }
         Entry entry = baseVersion == charter.version() ? new Entry.Amend(next) : new Entry.Barrier();
@@ -62,7 +62,7 @@ final class AdminHandler {
     /** A repeat finds nothing to change, and a late one undoes no later change. */
     void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
         if (!mayAmend()) {
-            reply.accept(NOT_THE_AMENDER);
+            reply.accept(whyNotAmending());
             return;
         }
         ClusterConfig next;
@@ -85,6 +85,10 @@ final class AdminHandler {
         }
     }
 
+    private Answer whyNotAmending() {
+        return stocks.books().fenced(stocks.cell()) ? new Answer.Gone("This cell is fenced.") : NOT_THE_AMENDER;
+    }
+
     private Amendment amendment() {
         return new Amendment(stocks.estate().charter(), fencedCells());
     }
@@ -100,7 +104,7 @@ final class AdminHandler {
         } else if (mayAmend()) {
             term.proposals().add(new Entry.Amend(amendment().raise(level)), reply, outcome -> synced());
         } else {
-            reply.accept(NOT_THE_AMENDER);
+            reply.accept(whyNotAmending());
         }
     }
 

@@ -21,7 +21,7 @@ final class Exchange {
     private final List<Peer> peers = new ArrayList<>();
     private final Lender lender;
     private final Borrower borrower;
-    private final Witnesses witnesses;
+    private final RollbackDetector rollbacks;
     private final Inheritance inheritance;
     private final Set<Integer> fencesProposed = new HashSet<>();
     private long charterProposed;
@@ -31,7 +31,7 @@ final class Exchange {
         stocks = term.stocks();
         time = term.time();
         takeUpEstate();
-        witnesses = new Witnesses(term);
+        rollbacks = new RollbackDetector(term);
         inheritance = new Inheritance(term, peers);
         lender = new Lender(term, peers);
         borrower = new Borrower(term);
@@ -45,8 +45,8 @@ final class Exchange {
                 .forEach(cell -> peers.add(new Peer(cell, time.now())));
     }
 
-    Witnesses witnesses() {
-        return witnesses;
+    RollbackDetector rollbacks() {
+        return rollbacks;
     }
 
     List<Peer> peers() {
@@ -80,7 +80,7 @@ final class Exchange {
     /** Returns whether a silent cell has come back. */
     boolean hear(Message.Gossip news) {
         boolean known = news.cell() < stocks.estate().cellCount();
-        if ((known && isFenced(news.cell())) || !witnesses.hear(news.cell(), news.status()) || !known) {
+        if ((known && isFenced(news.cell())) || !rollbacks.hear(news.cell(), news.status()) || !known) {
             return false;
         }
         Peer peer = peer(news.cell());
@@ -88,7 +88,7 @@ final class Exchange {
             return false;
         }
         followFences(news);
-        if (witnesses.wentBack()) {
+        if (rollbacks.wentBack()) {
             return false;
         }
         boolean recovered = peer.silent;
@@ -108,12 +108,12 @@ final class Exchange {
     /** Notices silence, and sends the routine news. Returns whether lease time must run for another cell's sake. */
     boolean sweep() {
         boolean reclaiming = inheritance.sweep();
-        witnesses.log(false);
+        rollbacks.log(false);
         for (Peer peer : peers) {
             if (!peer.silent && time.now() - peer.heardAt > term.timeouts().silenceLimit()) {
                 peer.silent = true;
                 term.timeouts().cellFellSilent();
-                witnesses.log(true);
+                rollbacks.log(true);
                 lender.fellSilent();
             }
             if (peer.silent) {
@@ -159,7 +159,7 @@ final class Exchange {
     private void send(Peer peer) {
         peer.urgent = false;
         peer.sentAt = time.now();
-        if (witnesses.wentBack()) {
+        if (rollbacks.wentBack()) {
             return;
         }
         LedgerView books = stocks.books();
@@ -181,7 +181,7 @@ final class Exchange {
                                 new Message.Status(
                                         books.progress().lineage(),
                                         books.lastSeq(),
-                                        witnesses.markOf(peer.cell),
+                                        rollbacks.markOf(peer.cell),
                                         inheritance.formerUse())));
     }
 

@@ -14,24 +14,24 @@ final class Jurisdiction {
             "It has just started, and is asking the other cells whether its data is the latest.");
 
     private final ResourceStates stocks;
-    private final Witnesses witnesses;
+    private final RollbackDetector rollbacks;
 
-    Jurisdiction(ResourceStates stocks, Witnesses witnesses) {
+    Jurisdiction(ResourceStates stocks, RollbackDetector rollbacks) {
         this.stocks = stocks;
-        this.witnesses = witnesses;
+        this.rollbacks = rollbacks;
     }
 
     @Nullable
     Answer obstacle(Request request) {
         LedgerView books = stocks.books();
-        if (witnesses.wentBack()) {
+        if (rollbacks.wentBack()) {
             if (!books.fenced(books.cell())) {
                 return WENT_BACK;
             }
             // What is left of a fenced cell's history may still be read.
             return request instanceof Request.Sync ? null : new Answer.Gone("The cell is fenced.");
         }
-        if (witnesses.awaited()) {
+        if (rollbacks.awaited()) {
             return AWAITING;
         }
         return request instanceof Request.OfId about ? obstacle(about.id(), books) : null;

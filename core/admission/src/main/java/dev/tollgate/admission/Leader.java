@@ -50,7 +50,7 @@ public final class Leader {
         pipeline = frontDesk.pipeline();
         exchange = new Exchange(term);
         backOffice = new AdminHandler(term, exchange, frontDesk::undecidedCount);
-        jurisdiction = new Jurisdiction(stocks, exchange.witnesses());
+        jurisdiction = new Jurisdiction(stocks, exchange.rollbacks());
         problemLog = new ProblemLog(term);
         leaseClock = new LeaseClock(term);
         promises = new Promises(term, exchange);
@@ -65,7 +65,7 @@ public final class Leader {
      * @param cells how many the node has addresses of, with its own
      */
     public void awaitWitnesses(int cells) {
-        exchange.witnesses().await(cells);
+        exchange.rollbacks().await(cells);
     }
 
     /** The reply is called exactly once, on this thread. */
@@ -201,7 +201,7 @@ public final class Leader {
 
     /** It comes after planning, so that a query whose loan fell short can use the part that came. */
     private void settleLoans() {
-        if (exchange.witnesses().awaited() || exchange.witnesses().wentBack()) {
+        if (exchange.rollbacks().awaited() || exchange.rollbacks().wentBack()) {
             return;
         }
         for (int resource = unsettled.nextSetBit(0); resource >= 0; resource = unsettled.nextSetBit(resource + 1)) {

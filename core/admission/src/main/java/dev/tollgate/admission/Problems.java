@@ -1,6 +1,5 @@
 package dev.tollgate.admission;
 
-import java.util.stream.IntStream;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.CapacityView.LoanView;
 import dev.tollgate.model.CapacityView.ReplicaView;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Names what the cells' reports show to be wrong, in the words that {@code status} and the page both use. */
 public final class Problems {
@@ -118,17 +118,25 @@ public final class Problems {
     private static List<Problem> leftWith(Estate estate, String name, List<CellReport> reports) {
         int fenced = estate.cellIndex(name);
         List<Problem> found = new ArrayList<>();
-        if (IntStream.of(estate.ownedBy(fenced)).anyMatch(index -> estate.resource(index).capacity() > 0 && !estate.isLifted(index))) {
-            found.add(new Problem(Problem.ROOM_STRANDED, name,
-                    "Stranded: the sites and quotas of the fenced cell " + name + ". Give them to another with 'tollgate cell'."));
+        if (IntStream.of(estate.ownedBy(fenced))
+                .anyMatch(index -> estate.resource(index).capacity() > 0 && !estate.isLifted(index))) {
+            found.add(new Problem(
+                    Problem.ROOM_STRANDED,
+                    name,
+                    "Stranded: the sites and quotas of the fenced cell " + name
+                            + ". Give them to another with 'tollgate cell'."));
         }
         estate.moves().stream()
                 .filter(move -> move.formerOwner() == fenced)
                 .map(move -> estate.successor(move.from()))
-                .filter(heir -> reports.stream().anyMatch(report -> heir < report.withheld().length && report.withheld()[heir] > 0))
+                .filter(heir -> reports.stream()
+                        .anyMatch(report -> heir < report.withheld().length && report.withheld()[heir] > 0))
                 .findFirst()
-                .ifPresent(heir -> found.add(new Problem(Problem.ROOM_STRANDED, name,
-                        "Withheld: what the fenced cell " + name + " owned, until " + estate.moveTo(heir).leasesEndInS() + " s after it moved.")));
+                .ifPresent(heir -> found.add(new Problem(
+                        Problem.ROOM_STRANDED,
+                        name,
+                        "Withheld: what the fenced cell " + name + " owned, until "
+                                + estate.moveTo(heir).leasesEndInS() + " s after it moved.")));
         return found;
     }
 

@@ -64,7 +64,7 @@ final class Accounts {
         return capacityInForce.clone();
     }
 
-    LedgerView books(long clockMs, int liveLeases, Progress progress) {
+    LedgerView books(long clockMs, int liveLeases, LogProgress progress) {
         return new LedgerView(
                 estate,
                 cell,

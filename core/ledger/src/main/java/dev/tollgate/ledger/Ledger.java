@@ -40,7 +40,7 @@ public final class Ledger {
     private long batchSeq;
     private List<Decided> released = new ArrayList<>();
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
-    private Progress progress;
+    private LogProgress progress;
     private long timeMs;
     private double[] note = {};
     private long notedAtMs;

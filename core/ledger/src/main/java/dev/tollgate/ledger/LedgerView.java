@@ -18,7 +18,7 @@ public record LedgerView(
         long clockMs,
         Tally tally,
         int liveLeases,
-        Progress progress,
+        LogProgress progress,
         Custody custody) {
     public static final long NOT_FENCED = -1;
 

@@ -25,12 +25,12 @@ public record Snapshot(
         long[] capacityInForce,
         long[] fencedAtMs,
         List<HeldLease> leases,
-        Progress progress,
+        LogProgress progress,
         Custody custody,
         List<Spending.Spent> spent) {
     /** The first release stored none of the last three. */
     public Snapshot {
-        progress = requireNonNullElseGet(progress, () -> Progress.from(epoch, batchSeq));
+        progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
         spent = requireNonNullElseGet(spent, List::of);
         custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
     }
@@ -69,7 +69,7 @@ public record Snapshot(
                 capacities,
                 fencedAtMs,
                 List.of(),
-                Progress.from(-1, 0),
+                LogProgress.from(-1, 0),
                 custody,
                 List.of());
     }

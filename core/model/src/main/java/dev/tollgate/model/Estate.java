@@ -181,7 +181,10 @@ public final class Estate {
 
     /** The one by which an inherited resource came to its owner. */
     public Ownership.Move moveTo(int resource) {
-        return moves().stream().filter(move -> move.to() == resource).findFirst().orElseThrow();
+        return moves().stream()
+                .filter(move -> move.to() == resource)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Whether the resource came to its owner by a move. */

@@ -106,7 +106,8 @@ class AmendmentTest {
         Assignment word = new Assignment(false, List.of(), List.of(), null, 30);
         ClusterConfig quick = new Amendment(slow, List.of("eu")).assign("ap", word);
         Estate estate = new Estate(quick);
-        assertThat(estate.moveTo(estate.resourceIndex("eu1"))).matches(move -> move.leasesEndInS() == 30 && move.version() == slow.version());
+        assertThat(estate.moveTo(estate.resourceIndex("eu1")))
+                .matches(move -> move.leasesEndInS() == 30 && move.version() == slow.version());
         assertThat(new Amendment(quick, List.of("eu")).assign("ap", word)).isSameAs(quick);
     }
 

@@ -1,13 +1,13 @@
 package dev.tollgate.audit;
 
-import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.Assignment;
-import dev.tollgate.model.Amendment;
 import static dev.tollgate.audit.Story.ANY_TIME;
 import static dev.tollgate.model.Lease.State.COMPLETED;
 import static dev.tollgate.model.Lease.State.EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;

@@ -96,7 +96,8 @@ class LostVersionIT {
     }
 
     private void rebuild() throws Exception {
-        assertThat(untilAnswered("eu1", "GET", "/v1/capacity", null).body()).contains("sites and quotas of the fenced cell na");
+        assertThat(untilAnswered("eu1", "GET", "/v1/capacity", null).body())
+                .contains("sites and quotas of the fenced cell na");
         assertThat(Launch.onCluster(folder, "cell", "add", "na-2", "--from", "na", "--leases-end-in", 0)
                         .expect(0))
                 .containsPattern("na1>eu1 +na +after 0 s")
@@ -106,7 +107,8 @@ class LostVersionIT {
         assertThat(decision(at("na1", "whole@na1:3", 100))).isEqualTo("admit");
         assertThat(untilAnswered("na1", "GET", "/v1/queries/old@na1", null).statusCode())
                 .isEqualTo(410);
-        assertThat(untilAnswered("eu1", "GET", "/v1/capacity", null).body()).doesNotContain("of the fenced cell", "/na1");
+        assertThat(untilAnswered("eu1", "GET", "/v1/capacity", null).body())
+                .doesNotContain("of the fenced cell", "/na1");
     }
 
     private String decision(Query query) throws IOException, InterruptedException {

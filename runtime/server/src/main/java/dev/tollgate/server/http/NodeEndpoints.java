@@ -61,7 +61,12 @@ final class NodeEndpoints {
                 cluster.syncNearest(),
                 answer -> answer instanceof Answer.Synced
                         ? Response.ok(new Health("ready", config.name(), config.role(), config.site(), leader))
-                        : Response.problem(503, "", answer instanceof Answer.Unavailable silent ? silent.why() : "The cell of this site does not answer. Ask again shortly."));
+                        : Response.problem(
+                                503,
+                                "",
+                                answer instanceof Answer.Unavailable silent
+                                        ? silent.why()
+                                        : "The cell of this site does not answer. Ask again shortly."));
     }
 
     /** It asks no cell, so it tells a node that is dead from one whose cell is slow. */

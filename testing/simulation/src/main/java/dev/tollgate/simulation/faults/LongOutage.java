@@ -3,6 +3,7 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.replay.world.LeaderProcess;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * Takes a cell away for about as long as its loans' term, or far longer, while all cells hold leases of every length.
- * The holders go on renewing whatever they are told.
+ * The holders go on renewing whatever they are told, and the operator may take the cell for dead.
  */
 final class LongOutage {
     private final World world;
@@ -53,13 +54,31 @@ final class LongOutage {
         }
         world.network().setWeather(dice.chance(0.5) ? new RoughWeather(scheduler, dice) : scheduler::after);
         scheduler.runUntil(startsAt);
-        Consumer<Boolean> away = outage(dice.pick(running));
+        ReplicaGroup victim = dice.pick(running);
+        Consumer<Boolean> away = outage(victim);
         away.accept(true);
+        if (dice.chance(0.7)) {
+            scheduler.after(dice.span(1, 60), () -> fenceByMistake(victim, dice.pick(running)));
+        }
         scheduler.runUntil(returnsAt);
         away.accept(false);
         scheduler.runUntil(endsAt);
         world.network().setWeather(scheduler::after);
+        new EveryQueryEnds(world, calls).await();
+        if (running.stream().anyMatch(group -> group.books().fenced(victim.cell()))) {
+            victim.stop();
+            operator.giveUp(victim);
+        }
         return true;
+    }
+
+    /** The cell runs on, and its holders renew. Loans that never lapse rest on the operator's word, so there must be none. */
+    private void fenceByMistake(ReplicaGroup victim, ReplicaGroup asked) {
+        Estate estate = victim.books().estate();
+        if (estate.hasLevel(FeatureLevel.ONE)
+                && estate.charter().resources().stream().noneMatch(name -> name.contains(":"))) {
+            world.ask(asked.siteOf(0), asked.cell(), new Request.Fence(victim.name()), answer -> {});
+        }
     }
 
     private Consumer<Boolean> outage(ReplicaGroup victim) {

@@ -171,7 +171,7 @@ final class Operator {
                 synced.charter().topology().sites().forEach(site -> acknowledged.put(site.name(), site));
                 announce.accept(new Estate(synced.charter()));
             }
-            return answer instanceof Answer.Synced || answer instanceof Answer.Invalid;
+            return answer instanceof Answer.Synced || answer instanceof Answer.Invalid || answer instanceof Answer.Gone;
         });
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Cells remember how far each other's logs have come. One whose replicas were all put back to older data cannot tell by
  * itself, so it learns that here, and stops.
  */
-final class Witnesses {
+final class RollbackDetector {
     private static final long LOG_PERIOD = 2 * Timeline.SECOND;
 
     /** Long enough for the others to dial this leader. A cell that is cut off must still start. */
@@ -28,7 +28,7 @@ final class Witnesses {
     private long awaitedUntil = Timeline.LONG_AGO;
     private boolean wentBack;
 
-    Witnesses(LeaderContext term) {
+    RollbackDetector(LeaderContext term) {
         this.term = term;
         stocks = term.stocks();
         latest = new TreeMap<>(stocks.books().progress().seen());
