@@ -22,10 +22,14 @@ import java.util.zip.GZIPOutputStream;
 
 /** A folder with one file for each stretch of a history. Nothing is synced, and gzip's checksum finds what is torn. */
 final class Blocks {
-    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})\\.v1");
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})\\.sums");
 
-    /** The sums of the events that follow the block before, where they leave off, and a hash of the last event. */
-    record Block(long afterSeq, int lastEventHash, List<UsageRow> rows, Usage.Bookmark end) {}
+    /** The sums of the events that follow the block before, and a hash of the last. The bookmark is seldom needed. */
+    record Block(long afterSeq, int lastEventHash, List<UsageRow> rows, byte[] bookmark) {
+        Usage.Bookmark end() {
+            return Binary.decode(bookmark, Usage.Bookmark.class);
+        }
+    }
 
     /** A block's last event, and the latest time up to it. */
     record End(long seq, Instant time) {}
@@ -66,7 +70,8 @@ final class Blocks {
     }
 
     void append(Block block) throws IOException {
-        End end = new End(block.end().seq(), block.end().time());
+        Usage.Bookmark bookmark = block.end();
+        End end = new End(bookmark.seq(), bookmark.time());
         Path draft = folder.resolve("draft");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft))) {
             out.write(Binary.encode(block));
@@ -89,6 +94,6 @@ final class Blocks {
     }
 
     private Path file(End end) {
-        return folder.resolve(end.seq() + "-" + end.time().toEpochMilli() + ".v1");
+        return folder.resolve(end.seq() + "-" + end.time().toEpochMilli() + ".sums");
     }
 }

@@ -113,7 +113,7 @@ public final class UsageIndex implements AutoCloseable {
         }
         Usage block = replay(indexed, last, Instant.EPOCH, Instant.MAX);
         Usage.Bookmark end = block.bookmark();
-        all.append(new Blocks.Block(indexed.seq(), eventHash(last), block.allRows(), end));
+        all.append(new Blocks.Block(indexed.seq(), eventHash(last), block.allRows(), Binary.encode(end)));
         indexed = end;
         return true;
     }

@@ -78,7 +78,7 @@ public final class Excerpt {
     }
 
     /** The slices end to end, from 0. */
-    List<TraceLine> lines() {
+    public List<TraceLine> lines() {
         List<TraceLine> lines = new ArrayList<>();
         double shiftS = firstS;
         double idleFromS = 0;
@@ -100,7 +100,7 @@ public final class Excerpt {
     }
 
     /** For how much of the trace's time the lines stand, lulls included. */
-    double spanS() {
+    public double spanS() {
         double endS = (effort > MOST_EFFORT ? lastKeptS : lastS) - firstS;
         double spanS = 0;
         for (long index = 0; index * SLICE_S < endS; index++) {

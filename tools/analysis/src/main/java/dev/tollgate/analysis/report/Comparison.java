@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.analysis.advice.Excerpt;
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.TraceLine;
@@ -43,7 +44,7 @@ public final class Comparison {
     }
 
     /**
-     * Replays changes to the first run's scenario, to find those that help it most.
+     * Replays changes to the first run's scenario, to find those that help it most. Of a long trace it uses slices.
      *
      * @param priced whether its policy heeds {@code admission_usd}
      */
@@ -67,9 +68,20 @@ public final class Comparison {
                 .map(usd -> new Remedy(
                         "admission_usd: " + usd,
                         subject.withTopology(subject.topology().withAdmissionUsd(usd))));
-        List<ReplaySummary> summaries = Stream.concat(sweep, remedies.stream()).toList().parallelStream()
-                .map(change -> replay(change.description(), change.scenario(), ReplayObserver.NONE))
-                .toList();
+        Excerpt excerpt = new Excerpt(Estate.of(subject.topology()));
+        trace.forEach(excerpt::add);
+        List<TraceLine> slices = excerpt.lines();
+        boolean whole = slices.size() == trace.size();
+        Stream<Remedy> control =
+                whole ? Stream.of() : Stream.of(new Remedy("no change, on slices of the trace", subject));
+        List<ReplaySummary> summaries =
+                Stream.of(sweep, remedies.stream(), control).flatMap(changes -> changes).toList().parallelStream()
+                        .map(change -> replay(
+                                change.description(), change.scenario(), whole ? trace : slices, ReplayObserver.NONE))
+                        .toList();
+        Report.Trial trial = whole
+                ? new Report.Trial(now.summary(), periods.spanS())
+                : new Report.Trial(summaries.get(summaries.size() - 1), excerpt.spanS());
 
         List<Report.Setting> tradeOff = new ArrayList<>();
         for (int index = 0; index < settings.size(); index++) {
@@ -81,11 +93,11 @@ public final class Comparison {
         }
         List<Report.Change> best = changes.stream()
                 .filter(change -> change.summary().refusedPercent()
-                        < (1 - LEAST_GAIN) * now.summary().refusedPercent())
+                        < (1 - LEAST_GAIN) * trial.summary().refusedPercent())
                 .sorted(Comparator.comparingDouble(change -> change.summary().refusedPercent()))
                 .limit(REMEDIES_SHOWN)
                 .toList();
-        return new Report(title, periods, runs, baseline, best, tradeOff, bound);
+        return new Report(title, periods, runs, baseline, trial, best, tradeOff, bound);
     }
 
     public Periods periods() {
@@ -94,11 +106,11 @@ public final class Comparison {
 
     private Recording.Run record(String name, Scenario scenario, ReplayObserver also) {
         Recording recording = new Recording(Estate.of(scenario.topology()), periods, also);
-        return recording.finish(name, replay(name, scenario, recording), scenario.upkeepUsdPerDay());
+        return recording.finish(name, replay(name, scenario, trace, recording), scenario.upkeepUsdPerDay());
     }
 
-    private ReplaySummary replay(String name, Scenario scenario, ReplayObserver observer) {
-        ReplaySummary summary = scenario.replay(trace, observer);
+    private ReplaySummary replay(String name, Scenario scenario, List<TraceLine> lines, ReplayObserver observer) {
+        ReplaySummary summary = scenario.replay(lines, observer);
         progress.accept("%.3f%% refused: %s".formatted(summary.refusedPercent(), name));
         return summary;
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param title such as the trace's name
  * @param baseline the name of the run that stands for today
  * @param changes those that help the first run most, the best first
+ * @param trial the first run on the part of the trace that the changes and settings were tried on
  * @param bound null if the runs differ in their estates
  */
 public record Report(
@@ -24,9 +25,13 @@ public record Report(
         Periods periods,
         List<Recording.Run> runs,
         String baseline,
+        Trial trial,
         List<Change> changes,
         List<Setting> tradeOff,
         @Nullable Bound bound) {
+    /** A replay, and for how much time its queries stand. */
+    public record Trial(ReplaySummary summary, double spanS) {}
+
     /** The first run again, with one change. */
     public record Change(String description, ReplaySummary summary) {}
 

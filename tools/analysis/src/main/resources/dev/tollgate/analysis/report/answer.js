@@ -9,8 +9,17 @@
 /** @type {(id: string) => any} */
 const byId = (id) => document.getElementById(id);
 
-/** @type {{title: string, periods: Periods, runs: Run[], baseline: string, changes: any[], trade_off: any[], bound?: any}} */
-const { title, periods, runs, baseline, changes, trade_off: tradeOff, bound } = JSON.parse(byId("data").textContent);
+/** @type {{title: string, periods: Periods, runs: Run[], baseline: string, trial: any, changes: any[], trade_off: any[], bound?: any}} */
+const {
+  title,
+  periods,
+  runs,
+  baseline,
+  trial,
+  changes,
+  trade_off: tradeOff,
+  bound,
+} = JSON.parse(byId("data").textContent);
 for (const [index, run] of runs.entries()) run.color = `var(--run-${index % 6})`;
 const [subject] = runs;
 const today = runs.find((run) => run.name === baseline) ?? subject;
@@ -29,9 +38,11 @@ const REASONS = {
   unreachable: "A site that it needs did not answer",
 };
 
-/** @type {(summary: any, run: Run) => number} */
-const bill = (summary, run) =>
-  (MONTHLY ? (summary.usd * 86400 * 30) / periods.span_s : summary.usd) + BILL_DAYS * run.upkeep_usd_per_day;
+/** A summary is the run's own, or else that of a trial of a change. @type {(summary: any, run: Run) => number} */
+function bill(summary, run) {
+  const spanS = summary === run.summary ? periods.span_s : trial.span_s;
+  return (MONTHLY ? (summary.usd * 86400 * 30) / spanS : summary.usd) + BILL_DAYS * run.upkeep_usd_per_day;
+}
 
 /** @type {(obstacle: {name: string, kind: string}) => string} */
 function placeName({ name, kind }) {
@@ -104,7 +115,8 @@ function showReasons() {
 }
 
 function showChanges() {
-  const now = subject.summary;
+  const now = trial.summary;
+  const sample = now.queries < subject.summary.queries ? `, on ${number(now.queries)} of the queries` : "";
   const items = changes.map(({ description, summary }) => {
     const more = bill(summary, subject) - bill(now, subject);
     const money = Math.abs(more) < 0.005 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
@@ -120,7 +132,11 @@ function showChanges() {
   byId("changes").append(
     items.length ? html("ol", {}, ...items) : html("p", {}, none),
     items.length
-      ? html("p", { class: "note" }, "Each was replayed alone. The cost of more servers or bandwidth is not counted.")
+      ? html(
+          "p",
+          { class: "note" },
+          `Each was replayed alone${sample}. The cost of more servers or bandwidth is not counted.`,
+        )
       : "",
     onLinks > 0.25
       ? html(
@@ -142,7 +158,7 @@ function showTradeOff() {
   });
   const curve = tradeOff.map(({ admission_usd: usd, summary }) => point(`$${number(usd)}`, summary, subject));
   const marks = [...new Set([subject, today])].map((run) =>
-    point(run === subject ? "as set" : "today", run.summary, run),
+    point(run === subject ? "as set" : "today", run === subject ? trial.summary : run.summary, run),
   );
   byId("trade-off").replaceChildren(scatter(`Refused, by the transfer bill ${BILL_TERM}`, curve, marks));
   const row = (name, summary) => [
@@ -155,7 +171,7 @@ function showTradeOff() {
     table(
       "Settings of admission_usd",
       ["admission_usd", "Refused", "Work done", `Bill ${BILL_TERM}`],
-      [...tradeOff.map((one) => row(number(one.admission_usd), one.summary)), row("as set", subject.summary)],
+      [...tradeOff.map((one) => row(number(one.admission_usd), one.summary)), row("as set", trial.summary)],
     ),
   );
 }

@@ -45,7 +45,8 @@ class ReportTest {
         Bound bound = new Bound(2, 4, 4, 0, 0, 1, List.of());
         ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, Map.of(), 0, 0, 0);
         List<Recording.Run> runs = List.of(recording.finish("p", summary, 0));
-        String html = new Report(MARKUP, periods, runs, "p", List.of(), List.of(), bound).html();
+        String html = new Report(MARKUP, periods, runs, "p", new Report.Trial(summary, 3), List.of(), List.of(), bound)
+                .html();
 
         assertThat(html).doesNotContain("<img", "<!--", " src=\"", "innerHTML");
         int start = html.indexOf("id=\"data\">") + "id=\"data\">".length();
