@@ -124,7 +124,14 @@ final class Promises {
         boolean pins = LiveLeases.isLong(waiter.lease) && allGranted(waiter);
         if (pins || term.leases().find(id) == null) {
             Entry entry = pins ? new Entry.Pin(id, waiter.lease.deadlineMs()) : new Entry.Read(id);
-            term.proposals().add(entry, waiter.reply, outcome -> answer(waiter, ((Outcome.Found) outcome).record()));
+            // A replay forgets IDs that have ended.
+            term.proposals()
+                    .add(
+                            entry,
+                            waiter.reply,
+                            outcome -> outcome instanceof Outcome.Found found
+                                    ? answer(waiter, found.record())
+                                    : new Answer.Unknown(id));
         } else {
             waiter.reply.accept(answer(waiter, waiter.record));
         }

@@ -4,21 +4,14 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
-import java.util.List;
 
 /**
  * One cell's prices, and what it learns to set them. It may all be lost, so no promise rests on it. One thread calls
  * it, and never while one of its planners is at work. Times are seconds on that cell's own clock.
  */
 public interface Pricing {
-    /** A query and its value, as capped for its tenant. */
-    record Offer(Query query, double value) {}
-
     /** A planner that follows these prices. Each thread needs its own. */
     Planner newPlanner();
-
-    /** A query has come to this cell. It is told once, before the first plan. */
-    default void offered(Query query, double value, double nowS) {}
 
     /** A query has had its first plan. It is told once, however often the query is planned again. */
     default void planned(Query query, double value, Verdict verdict, double nowS) {}
@@ -44,24 +37,6 @@ public interface Pricing {
 
     /** Lets time pass. It is called about ten times a second. */
     void advance(AvailableCapacity room, double nowS);
-
-    /** Whether a burst is under way that does not fit, so that its queries are best gathered and decided together. */
-    default boolean isCrowded() {
-        return false;
-    }
-
-    /** These are all the gathered queries. Those that are not marginal are about to be planned. */
-    default void gathered(List<Offer> offers, AvailableCapacity room, double nowS) {}
-
-    /** Whether a gathered query is so close to the price that it is best decided when more is known of the burst. */
-    default boolean isMarginal(Offer offer) {
-        return false;
-    }
-
-    /** The room that a query takes for its value. Of gathered queries, the least bulky is planned first. */
-    default double bulk(Offer offer) {
-        return 0;
-    }
 
     /** What another cell should hear. It is sent about ten times a second, and may be lost or late. */
     double[] newsFor(int cell);
