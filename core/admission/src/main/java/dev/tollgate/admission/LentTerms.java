@@ -1,5 +1,6 @@
 package dev.tollgate.admission;
 
+import java.util.BitSet;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
@@ -18,6 +19,10 @@ final class LentTerms {
     private final LeaderContext term;
     private final ResourceStates stocks;
     private final LoanCounters counters;
+    /** By borrower. It is asked for each resource of each message, so it is worked out only when the terms change. */
+    private final BitSet lapsed = new BitSet();
+
+    private @Nullable Terms lapsedUnder;
 
     LentTerms(LeaderContext term) {
         this.term = term;
@@ -41,8 +46,14 @@ final class LentTerms {
     }
 
     /** Nothing is lent to a borrower until it has logged the last write-off. */
+    @SuppressWarnings("ReferenceEquality") // Terms are replaced, never changed.
     boolean lapsed(Peer borrower) {
-        return stocks.books().loans().terms().lapsed(borrower.cell);
+        Terms terms = stocks.books().loans().terms();
+        if (terms != lapsedUnder) {
+            lapsedUnder = terms;
+            terms.granted().forEach((cell, granted) -> lapsed.set(cell, granted.lapsed()));
+        }
+        return lapsed.get(borrower.cell);
     }
 
     Message.@Nullable Grant grantTo(Peer borrower) {
