@@ -1,12 +1,12 @@
 package dev.tollgate.admission;
 
-import java.util.BitSet;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
