@@ -65,8 +65,7 @@ public final class LearnedPricing implements Pricing, Tariff {
             return idle(query, room);
         }
         double runsS = expectedS(query);
-        double rentS = Tuning.REFERENCE_S * Math.pow(runsS / Tuning.REFERENCE_S, tuning.rentTaper());
-        return charge(room, rentS, runsS / (1 + runsS / tuning.wallHorizonS()));
+        return charge(room, rentS(runsS), runsS / (1 + runsS / tuning.wallHorizonS()));
     }
 
     @Override
@@ -107,8 +106,12 @@ public final class LearnedPricing implements Pricing, Tariff {
         if (!rejection.reason().equals(Reasons.CONGESTED) && !rejection.reason().equals(Reasons.NO_CAPACITY)) {
             return;
         }
+        if (value < usualValue.get()) {
+            // Or a spell of high values would keep out the very queries that show it to be over.
+            usualValue.add(value);
+        }
         double multiple = usualValue.multiple(value);
-        double perS = multiple / expectedS(query);
+        double perS = multiple / rentS(expectedS(query));
         Double needed = rejection.valueNeeded();
         double nearness = needed == null || needed <= value ? 1 : Math.pow(value / needed, tuning.marginWeight());
         double blame = multiple * nearness / rejection.blockedBy().size();
@@ -132,6 +135,10 @@ public final class LearnedPricing implements Pricing, Tariff {
     @Override
     public void advance(AvailableCapacity room, double nowS) {
         if (nowS - steppedAtS >= STEP_S) {
+            if (isIdle(room)) {
+                // Whatever pressed on the estate has gone.
+                levels.own.clear();
+            }
             peers.sum(levels.remote, usualValue, nowS);
             double elapsedS = Double.isInfinite(steppedAtS) ? 0 : nowS - steppedAtS;
             levels.advance(room, elapsedS, Math.min(elapsedS, 2 * STEP_S), peers.stalenessS());
@@ -170,6 +177,10 @@ public final class LearnedPricing implements Pricing, Tariff {
     public void amend(Estate later) {
         estate = later;
         levels.amend(later);
+    }
+
+    private double rentS(double runsS) {
+        return Tuning.REFERENCE_S * Math.pow(runsS / Tuning.REFERENCE_S, tuning.rentTaper());
     }
 
     private Charge charge(AvailableCapacity room, double rentS, double wallS) {

@@ -6,23 +6,28 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * How long queries really hold their reservations, by tenant and planned time. A query pays for that time, so one that
+ * How long queries really hold their reservations, by tenant, planned time and cores. A query pays for that time, so one that
  * misstates its duration gains nothing for long.
  */
 final class RunTimes {
     private static final int MOST_KINDS = 20_000;
     /** Past this many running queries, the rest are not timed. */
     private static final int MOST_TIMED = 20_000;
-    /** Planned times within about a sixth of each other are of one kind. */
+    /** Planned times within about a sixth of each other are of one class. Cores tell apart those that all plan alike. */
     private static final double CLASSES_PER_E = 6;
-    /** In place of a class of planned time: all the tenant's queries. */
+    /** In place of a class: all the tenant's queries. */
     private static final int ANY = Integer.MAX_VALUE;
 
     private static final double SHORTEST_S = 1e-3;
 
-    private record Kind(String tenant, int timeClass) {
+    private record Kind(String tenant, int timeClass, int sizeClass) {
         static Kind of(Query query) {
-            return new Kind(query.tenant(), (int) Math.round(CLASSES_PER_E * Math.log(query.durationS())));
+            return new Kind(query.tenant(), (int) Math.round(CLASSES_PER_E * Math.log(query.durationS())), (int)
+                    Math.log1p(query.cores()));
+        }
+
+        static Kind anyOf(Query query) {
+            return new Kind(query.tenant(), ANY, ANY);
         }
     }
 
@@ -55,7 +60,7 @@ final class RunTimes {
 
     /** Changes nothing, so planners may call it side by side. */
     double expectedS(Query query) {
-        double tenantRatio = Math.exp(mean(new Kind(query.tenant(), ANY), 0));
+        double tenantRatio = Math.exp(mean(Kind.anyOf(query), 0));
         return query.durationS() * mean(Kind.of(query), tenantRatio);
     }
 
@@ -90,7 +95,7 @@ final class RunTimes {
         // One run can at most double what is expected of its kind.
         double cappedS = Math.min(realS, tuning.runMemoryQueries() * expectedS(query));
         add(Kind.of(query), cappedS / query.durationS());
-        add(new Kind(query.tenant(), ANY), Math.log(cappedS / query.durationS()));
+        add(Kind.anyOf(query), Math.log(cappedS / query.durationS()));
     }
 
     private double mean(Kind kind, double prior) {

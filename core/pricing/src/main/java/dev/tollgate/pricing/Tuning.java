@@ -18,8 +18,8 @@ import java.util.Set;
  * @param marginWeight at 1 it counts an admitted query by what it is worth above its cost, and a refused one by the share of its
  *     cost that it could pay. Neither a marginal admission nor a hopeless refusal is worth keeping room for.
  * @param patienceS a query that may wait this long counts for half as traffic, since it needs less room kept free
- * @param mostRentMultiple a refusal lifts the rent to at most this many times what that query could pay, so that retries
- *     of one huge query do not price out the rest
+ * @param mostRentMultiple a refusal lifts the rent to at most this many times what that query could pay, so that like
+ *     queries do not price each other out of free room, and retries of one huge query do not price out the rest
  * @param mostValueMultiple no query counts for more than this many usual ones, so that one outlier moves no price
  * @param valueMemoryQueries how many queries the usual value is taken over: enough that it jitters by only a few percent
  * @param runMemoryQueries how many runs a real running time is taken over. One run can at most double it.
@@ -89,7 +89,7 @@ record Tuning(
                         /* wallPerTraffic= */ 0.7 * wall,
                         /* wallGrowth= */ 85),
                 new Curve(
-                        /* rentPerRefusal= */ 4 * refusals,
+                        /* rentPerRefusal= */ 8 * refusals,
                         /* rentPerCrowding= */ 0.015 * crowding,
                         /* rentGrowth= */ 5.8,
                         /* wallPerTraffic= */ 0.06 * wall,
@@ -102,7 +102,7 @@ record Tuning(
                 /* rentTaper= */ lacking.contains(Mechanism.TAPER) ? 1 : 0.77,
                 /* marginWeight= */ lacking.contains(Mechanism.MARGINS) ? 0 : 0.85,
                 /* patienceS= */ lacking.contains(Mechanism.PATIENCE) ? NEVER : 70,
-                /* mostRentMultiple= */ 15,
+                /* mostRentMultiple= */ 1.2,
                 /* mostValueMultiple= */ 20,
                 /* valueMemoryQueries= */ 200,
                 /* runMemoryQueries= */ 30,

@@ -115,6 +115,37 @@ class LearnedPricingTest {
     }
 
     @Test
+    void pricesFallEvenIfTheyKeepOutEveryOrdinaryQuery() {
+        TestCell cell = loaded(1.3, 1e9, any -> {});
+        cell.submit(pinned(10, 1e4).withValue(Query.MAX_VALUE), 1e4);
+        offer(cell, 0.5, 1, 300, any -> {});
+        assertThat(outcome(cell.quote(pinned(20, 20)))).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void anEstateThatHasEmptiedForgetsItsPressure() {
+        TestCell cell = loaded(1.3, 1e9, any -> {});
+        cell.pass(200);
+        for (int number = 0; number < 100; number++) {
+            assertThat(outcome(cell.submit(pinned(10, 60), 60))).isEqualTo(ADMITTED);
+        }
+    }
+
+    /** Refusing one of them makes room only for another just like it. */
+    @ParameterizedTest
+    @ValueSource(doubles = {10, 60, 600})
+    void anOverloadOfLikeQueriesDoesNotPriceItselfOut(double runsS) {
+        TestCell cell = cell(TWO_SITES);
+        double fills = 0;
+        for (int number = 0; number < 5000; number++) {
+            cell.submit(pinned(10, runsS), runsS);
+            fills += number < 2500 ? 0 : (double) cell.used(0) / (double) cell.capacity(0);
+            cell.pass(runsS / 500);
+        }
+        assertThat(fills / 2500).isGreaterThan(0.95);
+    }
+
+    @Test
     void realTimesAreLearnedForEachTenantAndPlannedTime() {
         TestCell cell = cell(TWO_SITES);
         for (int round = 0; round < 60; round++) {
@@ -125,6 +156,18 @@ class LearnedPricingTest {
         assertThat(cell.pricing.expectedS(pinned(1, 0.01))).isCloseTo(10, withinPercentage(25));
         assertThat(cell.pricing.expectedS(pinned(1, 1000))).isLessThan(200);
         assertThat(cell.pricing.expectedS(pinned(1, 1000).withTenant("other"))).isEqualTo(1000);
+    }
+
+    @Test
+    void aTenantThatPlansTheSameTimeForAllIsToldApartByItsCores() {
+        TestCell cell = cell(TWO_SITES);
+        for (int round = 0; round < 60; round++) {
+            cell.submit(pinned(1, 0.001), 2);
+            cell.submit(pinned(100, 0.001), 100);
+            cell.pass(101);
+        }
+        assertThat(cell.pricing.expectedS(pinned(100, 0.001))).isGreaterThan(80);
+        assertThat(cell.pricing.expectedS(pinned(1, 0.001))).isLessThan(4);
     }
 
     @Test
@@ -145,7 +188,7 @@ class LearnedPricingTest {
         TestCell successor = cell(TWO_SITES);
         successor.pricing.recall(busy.pricing.notes(), 2);
         for (TestCell told : List.of(other, successor)) {
-            told.pass(1);
+            told.pricing.advance(busy, 1);
             assertThat(told.pricing.price(0, busy)).isBetween(0.5 * busy.price("a"), 1.1 * busy.price("a"));
         }
     }
