@@ -53,3 +53,27 @@ All 16 results were right at the first run. These were wrong:
 `duration_s` sets the rates, and the relays enforce them. We did not learn it from earlier runs' wall time, since a paced
 transfer takes the planned time, so each run would teach a longer one. It is the longer of the learned CPU time over the
 cores, and the time that the bytes need at a share of a link.
+
+## Overload
+
+Plain Spark cannot use the emulated WAN, so its sites are network namespaces with `tbf` at the same rate and no delay, and
+the emulator gets 1 ms. It is given block locations and a long locality wait, so it scans at the data. Its bill counts
+all bytes on its links, task code included, while Tollgate's counts the relays' only. Each row is one run with seed 1, on a
+machine that other work kept at a load average of 55 to 150.
+
+| queries a second | version | Tollgate on time | plain, FIFO | plain, FAIR | bills |
+| --- | --- | --- | --- | --- | --- |
+| 2 | first | 185 of 240 | 240 | 240 | $0.012, $0.021, $0.021 |
+| 5 | with both changes below | 300 of 555 | 73 | 142 | $0.016, $0.045, $0.039 |
+
+We had guessed that 2 a second was an overload. It filled plain Spark's busiest link to 69%, and plain Spark won outright.
+Tollgate refused 38 queries while its links carried about a quarter of their rate, for two reasons:
+
+- A join ran as one task, which read one link after another, each paced to take the whole planned time. It now gets a
+  core for each folder. Alone, it went from 7.5 s to 5.0 s.
+- Every output was declared as at least 64 KB, which on these links is a tenth of the rate. That was meant to make small
+  transfers quick, but the relay's burst already does. The floor is now 8 KB.
+
+We then raised the rate to 5, which asks 170% of that link. The rate of 2 was not run again. Even at 5 Tollgate's links carry
+under 40% of their rate, since a query holds them while it computes, and a relay never lends an idle rate. That is where the next
+gain lies. By kind, it finished 107 joins, 21 distinct counts and 172 summaries on time, and the fair scheduler 43, 47 and 52.
