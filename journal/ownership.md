@@ -42,7 +42,13 @@ A cut-off cell acknowledged version 2, and was lost. Its successor made another 
 My first plan was two fixes: a range of numbers for each cell, and a leader that checks the ID against its own log. Thinking through
 the case showed that to be too little. The lost cell can itself have decided the new site's ID, and the site is then added
 again with another home. So a new site's IDs wait until every cell that is not fenced has logged it. A majority of cells would
-not do, since a fence can leave any single one. The cost is 503 for those IDs while a cell is down. The site itself takes work at once.
+not do, since a fence can leave any single one. The cost is 503 for those IDs while a cell is down.
+
+I thought that the site itself could take work at once. Three of 12,000 fresh seeds said otherwise. In one, the lost cell had admitted a query at
+its new site, and the site was added again and filled while that query ran. So new sites and links wait too. New quotas do not, since that
+would stop a tenant, and a quota never counts earlier queries. In the other two, a site was added at level 0 and the level raised in the
+same lost spell, so the site passed for settled. The level now rises only once every cell has the version before it. The Spin model has neither
+capacity at the new site nor levels, so it could not have found these.
 
 Acknowledging a change only after every cell has it was the other way. Then no site could be retired during an outage, which is
 when it is needed.

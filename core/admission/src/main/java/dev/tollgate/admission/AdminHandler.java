@@ -101,7 +101,7 @@ final class AdminHandler {
         ClusterConfig config = stocks.estate().charter();
         if (config.featureLevel() >= level) {
             sync(reply);
-        } else if (mayAmend()) {
+        } else if (mayAmend() && exchange.allHaveThisVersion()) {
             term.proposals().add(new Entry.Amend(amendment().raise(level)), reply, outcome -> synced());
         } else {
             reply.accept(whyNotAmending());

@@ -49,6 +49,10 @@ final class Exchange {
         return rollbacks;
     }
 
+    boolean allHaveThisVersion() {
+        return inheritance.allHaveThisVersion();
+    }
+
     List<Peer> peers() {
         return peers;
     }

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Takes into use what a new version has given the cell: new sites' IDs, and resources that have moved. It rests on
+ * Takes into use what a new version has given the cell: new sites and links, and resources that have moved. It rests on
  * figures that only fall, since a cell that has logged a move reserves nothing more under the old index.
  */
 final class Inheritance {
@@ -38,16 +38,16 @@ final class Inheritance {
         Estate estate = books.estate();
         if (uncommitted == 0
                 && estate.hasLevel(FeatureLevel.ONE)
-                && books.custody().settledSites() < estate.siteCount()
+                && books.custody().settledResources() < estate.resourceCount()
                 && allHaveThisVersion()) {
-            propose(new Entry.SettleSites(estate.siteCount()));
+            propose(new Entry.Settle(estate.siteCount(), estate.resourceCount()));
         }
         Map<Integer, Long> bounds = new TreeMap<>();
         boolean timed = false;
         for (int number = 0; number < estate.moves().size(); number++) {
             Ownership.Move move = estate.moves().get(number);
             int heir = estate.successor(move.from());
-            if (books.custody().withheld(heir) > 0) {
+            if (books.custody().withheld(heir) > 0 && heir < books.custody().settledResources()) {
                 bounds.merge(heir, mostInUse(number, heir), Inheritance::sum);
                 timed |= books.fenced(move.formerOwner());
             }
@@ -62,7 +62,7 @@ final class Inheritance {
         return timed;
     }
 
-    private boolean allHaveThisVersion() {
+    boolean allHaveThisVersion() {
         return peers.stream()
                 .allMatch(peer -> stocks.books().fenced(peer.cell)
                         || (peer.news != null

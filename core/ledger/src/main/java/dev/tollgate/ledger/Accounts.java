@@ -191,8 +191,9 @@ final class Accounts {
         return DONE;
     }
 
-    void settleSites(int count) {
-        custody = custody.settling(count);
+    void settle(int sites, int resources) {
+        custody = custody.settling(estate, sites, resources);
+        Arrays.stream(estate.ownedBy(cell)).forEach(this::enforceCapacityIfDrained);
     }
 
     void withhold(int resource, long amount) {

@@ -3,41 +3,62 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Ownership;
+import dev.tollgate.model.Resource;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * What a cell has been given by the configuration, but may not use yet. A stored format, and never changed in place.
+ * What a cell has been given by the configuration, but may not use yet. A stored format, and never changed in place. A
+ * version can be lost with the cells that have it, and its new names be given to others. So a new site's IDs, and new
+ * sites and links, are used only once they are settled: every other cell knows of them.
  *
- * @param settledSites how many of the sites every other cell knows of. The IDs of the rest are not decided, since their
- *     version could be lost with the cells that have it, and the name be given another home.
- * @param withheld by resource, the most that may still be in use under its former indexes
+ * @param withheld by resource: all of it until it is settled, and then what may be in use under its former indexes
  * @param inheritedAtMs by resource, the lease time at which it came to this cell
  */
-public record Custody(int settledSites, long[] withheld, long[] inheritedAtMs) {
+public record Custody(int settledSites, int settledResources, long[] withheld, long[] inheritedAtMs) {
     /** More than any capacity, yet safe to add to. */
     public static final long EVERYTHING = 1L << 56;
 
     static Custody founding(Estate estate, int cell) {
-        return new Custody(estate.siteCount(), new long[0], new long[0]).inheriting(estate, cell, 0, 0);
+        return allSettled(estate).inheriting(estate, cell, 0, 0);
     }
 
     public long withheld(int resource) {
         return resource < withheld.length ? withheld[resource] : 0;
     }
 
+    /** The level rises only once every cell has the version before. A new quota must not stop its tenant meanwhile. */
     Custody amended(Estate before, Estate after, int cell, long clockMs) {
-        int settled = before.hasLevel(FeatureLevel.ONE) ? settledSites : before.siteCount();
-        return new Custody(settled, withheld, inheritedAtMs).inheriting(after, cell, before.resourceCount(), clockMs);
+        if (!after.hasLevel(FeatureLevel.ONE) || after.cellCount() == 1) {
+            return allSettled(after);
+        }
+        Custody known = before.hasLevel(FeatureLevel.ONE) ? this : allSettled(before);
+        long[] amounts = Arrays.copyOf(known.withheld, after.resourceCount());
+        IntStream.range(before.resourceCount(), amounts.length)
+                .filter(index -> after.resource(index).owner() == cell
+                        && after.resource(index).kind() != Resource.Kind.QUOTA)
+                .forEach(index -> amounts[index] = EVERYTHING);
+        return new Custody(known.settledSites, known.settledResources, amounts, inheritedAtMs)
+                .inheriting(after, cell, before.resourceCount(), clockMs);
     }
 
-    Custody settling(int sites) {
-        return new Custody(Math.max(settledSites, sites), withheld, inheritedAtMs);
+    Custody settling(Estate estate, int sites, int resources) {
+        long[] amounts = withheld.clone();
+        IntStream.range(settledResources, Math.min(resources, amounts.length))
+                .filter(index -> !estate.inherited(index))
+                .forEach(index -> amounts[index] = 0);
+        return new Custody(
+                Math.max(settledSites, sites), Math.max(settledResources, resources), amounts, inheritedAtMs);
     }
 
     Custody withholdingAtMost(int resource, long amount) {
         long[] lowered = withheld.clone();
         lowered[resource] = Math.min(lowered[resource], amount);
-        return new Custody(settledSites, lowered, inheritedAtMs);
+        return new Custody(settledSites, settledResources, lowered, inheritedAtMs);
+    }
+
+    private static Custody allSettled(Estate estate) {
+        return new Custody(estate.siteCount(), estate.resourceCount(), new long[0], new long[0]);
     }
 
     private Custody inheriting(Estate estate, int cell, int firstNew, long clockMs) {
@@ -53,6 +74,6 @@ public record Custody(int settledSites, long[] withheld, long[] inheritedAtMs) {
                 times[move.to()] = clockMs;
             }
         }
-        return new Custody(settledSites, amounts, times);
+        return new Custody(settledSites, settledResources, amounts, times);
     }
 }

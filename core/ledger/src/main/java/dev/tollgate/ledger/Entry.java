@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Fence.class, name = "fence"),
     @JsonSubTypes.Type(value = Entry.Seen.class, name = "seen"),
     @JsonSubTypes.Type(value = Entry.WentBack.class, name = "went_back"),
-    @JsonSubTypes.Type(value = Entry.SettleSites.class, name = "settle_sites"),
+    @JsonSubTypes.Type(value = Entry.Settle.class, name = "settle"),
     @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
@@ -108,8 +108,8 @@ public sealed interface Entry {
     /** Another cell has seen this log further along. The commit shows that the proposer was not merely deposed. */
     record WentBack() implements Entry {}
 
-    /** Every other cell that is not fenced has logged this many sites. */
-    record SettleSites(int count) implements Entry {}
+    /** Every other cell that is not fenced has logged this many sites and resources. */
+    record Settle(int sites, int resources) implements Entry {}
 
     /** Lowers what an heir keeps back of a resource that has moved to it. */
     record Withhold(int resource, long amount) implements Entry {}

@@ -147,8 +147,8 @@ public final class Ledger {
             return outcome;
         } else if (entry instanceof Entry.Fence fence) {
             return accounts.fence(fence.cell(), leases.clockMs());
-        } else if (entry instanceof Entry.SettleSites settled) {
-            accounts.settleSites(settled.count());
+        } else if (entry instanceof Entry.Settle settled) {
+            accounts.settle(settled.sites(), settled.resources());
         } else if (entry instanceof Entry.Withhold withhold) {
             accounts.withhold(withhold.resource(), withhold.amount());
         } else if (entry instanceof Entry.Seen seen) {

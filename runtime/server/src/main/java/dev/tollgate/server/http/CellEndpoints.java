@@ -71,10 +71,18 @@ final class CellEndpoints {
             throw new InvalidInputException("", "Nothing can move until every replica and agent runs this release.");
         }
         long version = base >= 0 ? base : cluster.estate().charter().version();
-        return cluster.askFirstCell(new Request.Assign(cell, assignment, version), "", deadline)
-                .thenCompose(answer -> answer instanceof Answer.Synced synced
-                        ? onceSpread(synced, cell, deadline)
-                        : CompletableFuture.completedFuture(Response.of(answer)));
+        // What moves takes no work until every cell knows of that, so nothing is begun while one is silent.
+        return cluster.lacking(cluster.estate().charter().version(), cell)
+                .thenCompose(silent -> !silent.isEmpty()
+                        ? CompletableFuture.completedFuture(Response.problem(
+                                503,
+                                "",
+                                "Every cell must answer, or be fenced. These do not: " + String.join(", ", silent)
+                                        + "."))
+                        : cluster.askFirstCell(new Request.Assign(cell, assignment, version), "", deadline)
+                                .thenCompose(answer -> answer instanceof Answer.Synced synced
+                                        ? onceSpread(synced, cell, deadline)
+                                        : CompletableFuture.completedFuture(Response.of(answer))));
     }
 
     /** A new cell is founded on this answer, so it is given only once no loss of cells can undo the version. */

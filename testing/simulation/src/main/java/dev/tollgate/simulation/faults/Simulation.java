@@ -29,6 +29,8 @@ public final class Simulation {
     private final long faultsEndAt;
 
     private final double longOutages;
+    private double lostVersions = 0.2;
+    private double squeezes = 0.25;
 
     public Simulation(long seed) {
         this(seed, 0.1);
@@ -48,6 +50,22 @@ public final class Simulation {
         world.setClockOrigins(() -> dice.between(-1000, 1000) * spread);
         // The ends of what leases and loans allow: 0.3% faster than the holders, and 1% apart.
         world.setClockRates(() -> dice.pick(List.of(0.9931, 1.0, 1.003)));
+    }
+
+    /** A seed that is sure to lose the amending cell, and spends no time on a long outage. */
+    static Simulation losingAVersion(long seed) {
+        Simulation simulation = new Simulation(seed, 0);
+        simulation.lostVersions = 1;
+        simulation.squeezes = 0;
+        return simulation;
+    }
+
+    /** Likewise, one that is sure to shrink sites that are on loan. */
+    static Simulation squeezing(long seed) {
+        Simulation simulation = new Simulation(seed, 0);
+        simulation.lostVersions = 0;
+        simulation.squeezes = 1;
+        return simulation;
     }
 
     /** The log gets a line for each committed event. */
@@ -116,9 +134,9 @@ public final class Simulation {
         });
         sometimes(dice.chance(0.4) ? dice.between(1, 4) : 0, operator::amend);
         sometimes(dice.chance(0.1) ? dice.between(1, 2) : 0, operator::stopAndFenceCell);
-        sometimes(dice.chance(0.2) ? 1 : 0, () -> operator.amendThroughALoss(nemesis));
+        sometimes(dice.chance(lostVersions) ? 1 : 0, () -> operator.amendThroughALoss(nemesis));
         sometimes(dice.chance(0.2) ? dice.between(1, 4) : 0, operator::move);
-        sometimes(dice.chance(0.25) ? dice.between(1, 3) : 0, () -> {
+        sometimes(dice.chance(squeezes) ? dice.between(1, 3) : 0, () -> {
             rush(clients, operator, 0.01, 0.5);
             calls.plan(
                     scheduler.now() + Scheduler.SECOND,

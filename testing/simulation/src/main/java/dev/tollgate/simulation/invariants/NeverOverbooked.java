@@ -81,7 +81,9 @@ public final class NeverOverbooked implements Invariant {
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Amend amend) {
             Estate estate = new Estate(amend.charter());
-            versions.put(amend.charter().version(), estate);
+            if (versions.put(amend.charter().version(), estate) == null && estates.containsKey(cell)) {
+                forgetEarlierUseOfNewQuotas(estates.get(cell), estate);
+            }
             if (estates.put(cell, estate) == null) {
                 found(estate, cell);
             }
@@ -106,6 +108,13 @@ public final class NeverOverbooked implements Invariant {
             Estate estate = requireNonNull(estates.get(cell));
             writeOffs.put(List.of(estate.cellIndex(loan.owner()), estate.cellIndex(loan.borrower())), loan.lapse());
         }
+    }
+
+    /** A quota counts only later admissions, even if a lost version had one of that name. */
+    private void forgetEarlierUseOfNewQuotas(Estate before, Estate after) {
+        after.charter().resources().stream()
+                .filter(name -> name.contains(":") && before.resourceIndex(name) == Estate.NONE)
+                .forEach(name -> live.values().forEach(admission -> admission.held.remove(name)));
     }
 
     private void found(Estate estate, int cell) {

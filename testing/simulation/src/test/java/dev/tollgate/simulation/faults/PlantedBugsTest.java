@@ -6,6 +6,7 @@ import static dev.tollgate.simulation.faults.PlantedBugs.inEchoes;
 import static dev.tollgate.simulation.faults.PlantedBugs.inEntries;
 import static dev.tollgate.simulation.faults.PlantedBugs.inRestoredLeases;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Agent;
 import dev.tollgate.admission.Answer;
@@ -32,6 +33,7 @@ import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.ReleasedOnce;
 import dev.tollgate.simulation.invariants.Violation;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -95,12 +97,13 @@ class PlantedBugsTest {
 
     @Test
     void aNewSiteWhoseIdsAreDecidedBeforeEveryCellKnowsOfIt() {
-        assertCaught(
+        assertCaughtIn(
+                Simulation::losingAVersion,
                 DecisionsNeverChange.class,
                 inEntries(entry -> entry instanceof Entry.Seen first
                                 && first.marks().values().stream()
                                         .allMatch(mark -> mark.epoch() == 1 && mark.batch() == 0)
-                        ? new Entry.SettleSites(Topology.MAX_SITES)
+                        ? new Entry.Settle(Topology.MAX_SITES, 0)
                         : entry));
     }
 
@@ -114,7 +117,7 @@ class PlantedBugsTest {
 
     @Test
     void aLoanThatIsRefilledAboveALoweredCapacity() {
-        assertCaught(NeverOverbooked.class, PlantedBugs.hidingWhatDrains());
+        assertCaughtIn(Simulation::squeezing, NeverOverbooked.class, PlantedBugs.hidingWhatDrains());
     }
 
     @Test
@@ -201,6 +204,14 @@ class PlantedBugsTest {
                 NoGuessing.class,
                 inEchoes(echo -> List.of(
                         new Message.Echo(echo.epoch(), echo.nonce(), echo.from(), echo.to(), Agent.FULLY_HEALTHY))));
+    }
+
+    private static void assertCaughtIn(LongFunction<Simulation> seeds, Class<?> checker, Tampering bug) {
+        assertThatThrownBy(() -> LongStream.rangeClosed(1, 2000)
+                        .forEach(seed -> seeds.apply(seed).runWith(bug, checker)))
+                .isInstanceOfSatisfying(
+                        Violation.class,
+                        violation -> assertThat(violation.checker()).isEqualTo(checker));
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {
