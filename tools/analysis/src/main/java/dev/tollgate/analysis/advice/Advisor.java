@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +20,9 @@ import java.util.stream.Stream;
  */
 public final class Advisor {
     private static final int ROUNDS = 3;
+
+    /** The check cuts the trace into so many. Fewer leave too little to learn from, and more hide a drift in the traffic. */
+    private static final int PARTS = 4;
 
     /** The first round's prices are those of an estate that lacks the copies, and so count for little afterwards. */
     private static final double FIRST_ROUND_WEIGHT = 0.1;
@@ -86,10 +88,11 @@ public final class Advisor {
         }
 
         progress.accept("Checking on traffic that the copies were not chosen for");
-        double middleS = trace.get(trace.size() / 2).atS();
-        Catalog byFirstHalf = with(selectByHalf(priced, line -> line.atS() < middleS));
-        Catalog bySecondHalf = with(selectByHalf(priced, line -> line.atS() >= middleS));
-        List<Trial> checks = Stream.of(List.of(with(chosen)), List.of(bySecondHalf, byFirstHalf))
+        List<Catalog> byOtherParts = new ArrayList<>();
+        for (int part = 0; part < PARTS; part++) {
+            byOtherParts.add(with(selectWithout(priced, part)));
+        }
+        List<Trial> checks = Stream.of(List.of(with(chosen)), byOtherParts)
                 .parallel()
                 .map(this::trial)
                 .toList();
@@ -118,8 +121,14 @@ public final class Advisor {
                 .toList();
     }
 
-    private List<Chosen> selectByHalf(List<PricedTask> priced, Predicate<TraceLine> half) {
-        return select(priced.stream().filter(one -> half.test(one.task.line())).toList(), spanS / 2);
+    private List<Chosen> selectWithout(List<PricedTask> priced, int part) {
+        double fromS = trace.get(part * trace.size() / PARTS).atS();
+        double toS = trace.get(Math.min(trace.size() - 1, (part + 1) * trace.size() / PARTS))
+                .atS();
+        List<PricedTask> others = priced.stream()
+                .filter(one -> one.task.line().atS() < fromS || one.task.line().atS() > toS)
+                .toList();
+        return select(others, spanS * (PARTS - 1) / PARTS);
     }
 
     private List<Chosen> select(List<PricedTask> priced, double overS) {

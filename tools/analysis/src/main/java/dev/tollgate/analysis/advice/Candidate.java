@@ -2,7 +2,6 @@ package dev.tollgate.analysis.advice;
 
 import dev.tollgate.model.Catalog;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,6 @@ final class Candidate {
     final List<PricedTask> tasks = new ArrayList<>();
     /** By site: of its copy there, or 0. */
     final int[] days;
-    /** By site: what {@link Shrinkage} multiplies the gains by. */
-    final double[] corrections;
 
     Feeds.Routes routes;
 
@@ -41,7 +38,6 @@ final class Candidate {
         this.dataset = dataset;
         this.graph = graph;
         days = new int[graph.sites];
-        corrections = new double[graph.sites];
         filled = new int[graph.sites];
         gains = new double[dataset.sizes.length][];
         catalog.copiesOf(dataset.name).forEach(copy -> filled[graph.estate.siteIndex(copy.site())] = copy.days());
@@ -71,15 +67,6 @@ final class Candidate {
         gains[size] = sums;
     }
 
-    /** By site: of the longest copy. */
-    double[] gains() {
-        double[] totals = new double[days.length];
-        for (double[] sums : gains) {
-            Arrays.setAll(totals, site -> totals[site] + (sums == null ? 0 : sums[site]));
-        }
-        return totals;
-    }
-
     void findBest(double[] freeGb) {
         best = null;
         double[] gained = new double[days.length];
@@ -88,7 +75,7 @@ final class Candidate {
             for (int site = 0; sums != null && site < days.length; site++) {
                 double gb = (dataset.sizes[size] - days[site]) * dataset.gbPerDay;
                 if (dataset.sizes[size] > days[site] && gb <= freeGb[site]) {
-                    gained[site] += corrections[site] * sums[site];
+                    gained[site] += sums[site];
                     double net = gained[site] - cost(site, dataset.sizes[size]);
                     double perGb = net / Math.max(gb, 1e-9);
                     if (net > LEAST_GAIN && (best == null || perGb > best.gainPerGb())) {

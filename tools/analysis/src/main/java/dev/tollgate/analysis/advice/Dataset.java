@@ -29,12 +29,6 @@ final class Dataset {
     /** The days that a copy might hold, in rising order. */
     int[] sizes = {};
 
-    /** Those that a copy could serve. */
-    int reads;
-
-    /** How much those read, by a measure that a few huge ones cannot sway. */
-    double popularity;
-
     private final TreeMap<Integer, Integer> sizeByStep = new TreeMap<>();
 
     private Dataset(String name, int index, Catalog.Table entry, double gbPerDay) {
@@ -83,8 +77,6 @@ final class Dataset {
     private void note(Input input, double diskGb) {
         int days = entry.daysNeeded(input.days());
         if (days <= Input.MAX_DAYS && days * gbPerDay <= diskGb) {
-            reads++;
-            popularity += Math.cbrt(input.gb());
             sizeByStep.merge((int) Math.ceil(Math.log(days) / Math.log(SIZE_STEP)), days, Math::max);
         }
         List<String> allowed = input.allowedSites();

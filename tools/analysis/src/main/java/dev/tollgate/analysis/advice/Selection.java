@@ -51,7 +51,6 @@ final class Selection {
         tasks.forEach(this::register);
         tasks.parallelStream().forEach(task -> task.price(this::sources));
         tasks.forEach(task -> count(task, 1));
-        Shrinkage.apply(candidates.values());
         candidates.values().forEach(this::reconsider);
         for (int taken = 0; !steps.isEmpty(); ) {
             int last = taken + 1 + (int) (taken * STALE_SHARE_BY_SITE * graph.sites);

@@ -29,8 +29,14 @@ import org.junit.jupiter.api.Test;
 class AdvisorTest {
     /** The data is at a, and the work must run at c. The direct link is dear, and all are thin. */
     private static final Topology TRIANGLE = new Topology(
-            Stream.of("a", "b", "c").map(name -> new Site(name, "r", 10, 10)).toList(),
-            List.of(new Link("a", "b", 1, 0.01, 5), new Link("b", "c", 1, 0.01, 5), new Link("a", "c", 1, 0.1, 5)));
+                    Stream.of("a", "b", "c")
+                            .map(name -> new Site(name, "r", 10, 10))
+                            .toList(),
+                    List.of(
+                            new Link("a", "b", 1, 0.01, 5),
+                            new Link("b", "c", 1, 0.01, 5),
+                            new Link("a", "c", 1, 0.1, 5)))
+            .withAdmissionUsd(1.0);
 
     private static final Catalog TABLES = new Catalog(List.of(table("hot", null), table("cold", null)));
 
@@ -63,7 +69,8 @@ class AdvisorTest {
 
     @Test
     void predictsNoGainWhereTheTrafficMovesOnToOtherTables() {
-        Advice advice = advise(TRIANGLE, TABLES, reads(index -> index < 60 ? "hot" : "cold"), 10_000);
+        Advice advice =
+                advise(TRIANGLE, new Catalog(List.of(table("*", null))), reads(index -> "t" + index / 30), 10_000);
 
         assertThat(advice.fitted().refusedPercent()).isZero();
         assertThat(advice.predicted().refusedPercent()).isCloseTo(advice.today().refusedPercent(), within(5.0));
