@@ -1,8 +1,8 @@
 # Bursts
 
 Levels learn over minutes, and a burst can fill the estate in a second. Its first queries then take the room, whatever they
-are worth. The present design and its figures are in [docs/bursts.md](../docs/bursts.md). The method and the notation are those of
-[prices.md](prices.md#method).
+are worth. All of this went with the first prices: [prices.md](prices.md#bursts) says what that cost. The method and the notation are those of
+[first-prices.md](first-prices.md#method).
 
 ## The first design
 

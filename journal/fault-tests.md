@@ -57,7 +57,7 @@ The target now includes the admitted share, to within 5 points, and by that meas
 
 The prices were then changed, among other things so that a leader sees no burst in its first 3 s. With the same seed, the
 unrelated queries went from 97.1%, 98.8% and 97.5% to 94.7%, 98.7% and 96.7%, and the whole run admitted 96.3% in place
-of 91.1%. The backlog still does worse than other traffic: 58% to 78% of it is admitted. [The cause](prices.md#after-a-failover) was found later.
+of 91.1%. The backlog still does worse than other traffic: 58% to 78% of it is admitted. [The cause](first-prices.md#after-a-failover) was found later.
 
 ## Wrong guesses
 
@@ -125,7 +125,7 @@ and every other has a high value. This is the share refused in each later minute
 
 The first guess was the long memory of the usual value. Cutting that of its geometric mean from 10,000 queries to 200 left
 the second row as it was, and brought the third only to 42% at its end. So it is probably the levels, which fall by a
-fixed share each second however far they have to go. [Making them fall faster](prices.md#faults-that-other-tests-found) cut the spell to a minute or two.
+fixed share each second however far they have to go. [Making them fall faster](first-prices.md#faults-that-other-tests-found) cut the spell to a minute or two.
 
 ### The check repeated, after the last fixes
 

@@ -9,7 +9,7 @@ the rate they are very steep.
 `benchmarks/run prices.Herding 100 300 POLICY:CELLS:STALENESS...` replays 5 minutes of `day` at 100 times its rate, and
 measures the second half. A site's swing is the root mean square of its fill's distance from its own mean over the 30 s around.
 The staleness is added to the network's delay, for fills and prices only. The present figures are in
-[docs/prices.md](../docs/prices.md#stale-figures).
+[docs/prices.md](../docs/prices.md#several-cells).
 
 A first run of 160 s was useless: the estate was still filling, and that trend was most of one cell's swing (0.64%, against 0.17%).
 

@@ -75,3 +75,33 @@ purpose; `--delay-s 2` gives the bound that covers every scheduler.
   way, a wrong sign for part of a slot, and `allowed_sites` ignored.
 - The prices said that 1% more cores at `sin` is worth 20.2 on `day`, so at most 101 for 5%. With 5% more, the bound on
   the admitted value rose by 94.
+
+## Finer slots, and fewer rounds
+
+Real traces are sparse, so one slot for each 100 queries meant slots of 11 to 88 s, which average bursts away. One for each 8 queries
+costs more for each round, and 300 rounds were already slow. The figures are the bound on seed 2.
+
+| trace | old slots | bound | finer slots | bound |
+| --- | --- | --- | --- | --- |
+| facebook | 14 s | 2.55% | 2.0 s | 3.03% |
+| ctc | 30 s | 0.79% | 8.6 s | 1.15% |
+| facebook-light | 84 s | 0.39% | 6.8 s, or 2 s | 0.47%, or 0.48% |
+| lcg | 11 s | 2.33% | 1.3 s | 2.36% |
+| alibaba | 15 s | 0.83% | 7 s | 0.85% |
+
+Those were taken with the sampled search below. To stop sooner, we tried these on `lcg` and on the first half hour of `day`:
+
+| search | rounds | day | lcg |
+| --- | --- | --- | --- |
+| as it was | 300 | 0.470% | 2.325% |
+| as it was | 75 | 0.378% | 1.943% |
+| blur: each query misjudges each site's cost a little, in its own fixed way | 75 | 0.394% | 2.253% |
+| less blur, and the proof made at the mean of recent prices | 75 | 0.383% | 2.193% |
+| blur, and each price also moves with the whole estate's excess demand | 75 | 0.427% | 2.293% |
+| **the same, and with its region's** | 75 | 0.454% | 2.275% |
+| the same, with a tenth of the queries asked in each round | 300 | 0.453% | 2.344% |
+
+We expected sampling to be the cure, since most queries are tiny. Without the moves by region its stale demand lost a quarter of the bound on `day`.
+With them it was as tight, but no faster: 39 s of CPU against the old 42 s on the whole of `day`, run side by side on a very busy machine. Reading
+scattered queries probably missed the cache. Asking every query in 75 rounds took 20 s there, for 0.501% against 0.512%. So the search does a quarter
+of the rounds, but was measured at only about twice the speed, and is 2% looser at equal slots. Traces of up to 2,000 queries keep 300 rounds.

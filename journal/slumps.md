@@ -1,5 +1,7 @@
 # Prices after a spell of high values
 
+This belonged to the [first prices](first-prices.md). [The present ones](prices.md#faults-found-on-the-way) need two short rules instead.
+
 ## The problem
 
 `faults grab` sends two grabs at a value of 10^9 and then, seconds later, two at a value of 1. Those used 12% of an idle
