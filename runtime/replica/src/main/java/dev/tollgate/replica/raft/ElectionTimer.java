@@ -40,6 +40,7 @@ final class ElectionTimer {
 
     private static final long CALM_STEP_MS = 100;
     private static final long ALERT_STEP_MS = 10;
+    private static final long ALERT_MS = 3000;
 
     private final LocalLog log;
     private final RestartRule rule;
@@ -97,7 +98,7 @@ final class ElectionTimer {
         }
         members.others().forEach(poller::poll);
         consider(members, now);
-        return ALERT_STEP_MS;
+        return own.silenceMs() < ALERT_MS ? ALERT_STEP_MS : CALM_STEP_MS;
     }
 
     private void consider(Members members, long now) throws IOException {

@@ -19,10 +19,16 @@ import org.slf4j.LoggerFactory;
 /** Asks the other replicas for their status, each on a thread of its own, so that a dead one holds up nothing. */
 final class StatusPoller implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StatusPoller.class);
-    private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    private static final long MOST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** The pause is this share of the time that polling has gone on, so a long wait costs little, and is little longer. */
+    private static final long PAUSES_PER_SPELL = 20;
+
+    private static final long SPELL_ENDS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Each failure costs a new connection. */
-    private static final long PAUSE_AFTER_FAULT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PAUSES_AFTER_FAULT = 3;
 
     /** The calls to another replica. Both may block for seconds. */
     interface Line {
@@ -52,6 +58,8 @@ final class StatusPoller implements AutoCloseable {
     private final Map<String, Poll> latest = new ConcurrentHashMap<>();
     private final Map<String, Long> reached = new ConcurrentHashMap<>();
     private final Line line;
+    private volatile long wantedNanos = System.nanoTime();
+    private volatile long spellBeganNanos = wantedNanos;
 
     StatusPoller(Line line) {
         this.line = line;
@@ -59,10 +67,16 @@ final class StatusPoller implements AutoCloseable {
 
     /** Returns at once. It does nothing while that replica is being asked, or has only just been. */
     void poll(String name) {
+        long now = System.nanoTime();
+        if (now - wantedNanos > SPELL_ENDS_NANOS) {
+            spellBeganNanos = now;
+        }
+        wantedNanos = now;
+        long pauseNanos =
+                Math.max(LEAST_PAUSE_NANOS, Math.min(MOST_PAUSE_NANOS, (now - spellBeganNanos) / PAUSES_PER_SPELL));
         Poll last = latest.get(name);
-        boolean due = last == null
-                || System.nanoTime() - last.answeredNanos
-                        > (last.status == null ? PAUSE_AFTER_FAULT_NANOS : PAUSE_NANOS);
+        boolean due =
+                last == null || now - last.answeredNanos > pauseNanos * (last.status == null ? PAUSES_AFTER_FAULT : 1);
         if (due && underWay.add(name)) {
             inBackground(() -> ask(name));
         }

@@ -35,7 +35,7 @@ public final class Jvm {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
-    static boolean cramped() {
+    public static boolean cramped() {
         return CORES < CORES_FOR_FULL_SPEED;
     }
 

@@ -4,6 +4,7 @@ import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.deploy.Folders;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.testbed.cluster.Jvm;
 import dev.tollgate.testbed.cluster.Lifetime;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.OnExit;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the built-in estate, drives traffic through it, crashes a site, brings it back, and audits the promises. */
 public final class Demo {
@@ -31,13 +33,16 @@ public final class Demo {
     private static final double SCALE = 10_000;
 
     private final Workload workload;
+    private final int replicas;
     private final Consumer<String> say;
 
-    public Demo(int seconds, long seed, Consumer<String> say) {
+    /** With null for {@code replicas}, a cell has five, or three where there are too few cores for six more JVMs. */
+    public Demo(int seconds, long seed, @Nullable Integer replicas, Consumer<String> say) {
         if (seconds < 6) {
             throw new InvalidInputException("--seconds", "is " + seconds + ". Give at least 6.");
         }
         this.say = say;
+        this.replicas = replicas != null ? replicas : Jvm.cramped() ? 3 : 5;
         workload = Workload.of("day", seed)
                 .withPerMinute(QUERIES_PER_MINUTE)
                 .withSeconds(seconds)
@@ -50,6 +55,7 @@ public final class Demo {
         LocalCluster cluster = LocalCluster.prepare(
                 dir,
                 Options.of(workload.topology())
+                        .withReplicas(replicas)
                         .withWorkers(workload.topology().sites().size())
                         .withScale(SCALE),
                 Lifetime.ATTACHED);
@@ -67,10 +73,11 @@ public final class Demo {
 
     private LoadReport show(LocalCluster cluster) throws IOException, InterruptedException {
         ClusterConfig charter = cluster.charter();
-        say.accept("Starting %d sites in %d cells, with a worker each, joined by %d emulated links."
+        say.accept("Starting %d sites in %d cells of %d replicas, with a worker each, joined by %d emulated links."
                 .formatted(
                         charter.topology().sites().size(),
                         charter.cells().size(),
+                        replicas,
                         charter.topology().links().size()));
         cluster.hostWorkersIfCramped();
         cluster.start(say);
