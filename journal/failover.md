@@ -162,3 +162,58 @@ The demo has little slack on two slow cores, and it collapses on one. There both
 minute, and ebadd38 ended with an exception when no node answered. One of its three timed runs on two cores failed too, and
 its report was not kept. The next failure said that one stream had arrived changed, in a query that had already failed. Starved workers had cut
 streams short, and the check called such a stream changed if its source's note came last. A test shows that false alarm, and it is fixed.
+
+## Elections by polling
+
+Failover took 1.2 to 4 s, and 4 to 13 s when Singapore was lost. The aim was 1.5 s for a killed leader and 3 s for a lost site.
+
+### Why some were slow
+
+| cause | how it was found |
+| --- | --- |
+| A dead leader was waited for as long as a silent one: 1.15 s, and 0.3 s more for each rank. | By design. |
+| Without `sin`, the two other replicas of its cell were 0.4 s apart. A poll, a pre-vote, a vote, Ratis's first entry, the opening and the answer each take a round trip. | The layout, and the count of trips. It accounts for most of the 4.5 to 5.0 s measured below. |
+| The pre-votes were asked one after another, each with a timeout of 3 s and a retry. With five replicas, one more dead site would have cost 6 s. | Read. |
+| Ratis takes a pre-vote that it grants for a sign of its leader. So one failed attempt made the voters refuse the next candidate for a second. | Read, and now held by a test. I did not catch it in a trace, and did not reproduce 13 s. |
+| The Java client left its living nodes when their cell had no leader. It then waited 0.85 s at each node of the dead site, and shunned the first nodes although they were back. | The clients' record: a leader after 1.7 s, but an admission only after 3.7 s. |
+
+I expected the last seconds to be in Raft. Two of twelve site losses missed the 3 s, at 3.7 and 4.5 s, and both were the client.
+
+### What was built
+
+A follower that misses its leader polls all the others at once. The answers say who has lost the leader and whose log is longest, so they replace the pre-vote, the
+ranking of rivals and the guard against deaf candidates. Three classes became one. Ratis's own pre-votes are answered locally, and never reach the wire.
+
+- **A refused connection is evidence, and silence is not.** An overloaded process still accepts connections, so a majority that is refused can elect at once. A closed connection starts the polls.
+- **A leader that answers a poll keeps its place**, however late its heartbeats are. So an overload is less likely to cause an election than before.
+- **Polling begins at 0.35 s of silence**, so the answers are in when the timeout of 1.1 s ends.
+- Shorter timeouts were the obvious alternative. They would depose leaders on a busy machine, and were not tried again.
+
+With five replicas the leader of `ap` moved from `sin` to `hkg`, whose two nearest are closer. The fifth replica nearest to the region is `fra`, but it is reached through `sin`. The one that serves best once a
+site is lost is `sjc`, and the layout now chooses by that.
+
+On an otherwise quiet machine of 32 cores, with an idle cluster of 12 sites, three runs of each. The time is from the fault to one answer over HTTP.
+
+| | bf2e603, three replicas | 48810c7, five |
+| --- | --- | --- |
+| a leader is killed, 18 times | 1.3 to 2.1 s, but for one at 0.4 that had probably just lost the lead | 0.35 to 1.03 s |
+| `sin` is cut off | 4.5 to 5.0 s | 0.4 s, since it no longer leads |
+| `bench wan`: median wait | 108 to 124 ms | 119 to 137 ms |
+| its p99 | 343 to 359 ms | 386 to 391 ms |
+| `demo` on two cores | 95 to 121 s | 160 to 172 s |
+
+A commit now waits for the second-nearest replica, which is the price of five.
+
+**The demo misses its two minutes with five replicas.** I blamed the polls of replicas that wait for each other to start, and made them slow down with time. With that, five still needed 64 to 73 s to start
+and had not finished at 135 s: six more JVMs saturate two cores. So below eight cores the demo runs three replicas, and says so. That took 99 to 113 s in six runs.
+
+Under load, on a machine at a load average of 90 to 210, with seed 1:
+
+| scenario | result |
+| --- | --- |
+| `failover` | median 0.69 s, worst of 20 1.02 s |
+| `each-site` | 1.6 to 2.6 s for a leader's site, and at most 1.2 s for any other. No lease lost. |
+| `restarts` | at most 2.4 s for a replica, and 3.0 s for an agent |
+| `two-sites` | at most 5.1 s in 12 pairs |
+
+Losing both `sin` and `sjc` cuts `nrt` and `hkg` off from the rest. Their cell then has no majority on either side, and no layout that commits inside the region could give it one.

@@ -86,6 +86,10 @@ site, which the rule already covers, and which works without a majority. The onl
 a replica whose file lists fewer than any log names stays out. So whoever restarts asks a superset of every set of voters. The quick way to a floor is used only under a leader whose five voters are settled.
 This is argued and tested, not model-checked. The price is that a cell cannot shrink.
 
+The test of growth hung once on a busy machine, and then in 5 of 25 runs side by side. A new replica that had not yet answered was not told to copy a checkpoint, so Ratis read a purged entry, and its appender died.
+Ratis restarts an appender only for a voter, so the change waited for ever. The appender now sends only heartbeats to a follower behind the log's start. Since any other exception would do the same, a leader that has
+lost an appender also steps down. Ten runs of ten then passed, and so did three with an exception planted in the appender.
+
 ## Choices in the code
 
 - **A replica reports only a synced position.** Otherwise a floor could name an entry that a plain crash takes away, and

@@ -36,7 +36,11 @@ final class Appender extends GrpcLogAppender {
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
-        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+        // A follower that does not answer is not told to copy a checkpoint, and Ratis would then read purged entries.
+        long start = getRaftLog().getStartIndex();
+        boolean purged = getFollower().getNextIndex()
+                < (start == RaftLog.INVALID_LOG_INDEX ? getRaftLog().getNextIndex() : start);
+        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat || purged);
         return request == null
                 ? null
                 : request.toBuilder()

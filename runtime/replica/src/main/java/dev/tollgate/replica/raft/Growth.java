@@ -9,6 +9,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +21,16 @@ import org.slf4j.LoggerFactory;
 final class Growth {
     private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long STEP_DOWN_MS = 2500;
+
+    /** An appender is also missing for a moment while it is started or restarted. */
+    private static final int LOOKS_BEFORE_STEP_DOWN = 8;
 
     private final LocalLog log;
     private final StatusPoller poller;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private boolean electionsPaused;
+    private int looksWithoutFollower;
 
     Growth(LocalLog log, StatusPoller poller) {
         this.log = log;
@@ -50,6 +56,11 @@ final class Growth {
 
     void step(Members members) throws IOException {
         RaftServer.Division division = log.division();
+        if (hasDroppedFollower(members)) {
+            LOG.warn("Giving up the lead, so that the next leader feeds every replica.");
+            log.transferLeadership(null, STEP_DOWN_MS);
+            return;
+        }
         if (!change.isDone()
                 || !division.getInfo().isLeaderReady()
                 || log.voters().size() >= members.size()) {
@@ -68,6 +79,16 @@ final class Growth {
                 LOG.info("The cell cannot grow yet: {}", notNow.getMessage());
             }
         }
+    }
+
+    /** Ratis does not restart the appender of a replica that it is adding, and waits for that replica for ever. */
+    private boolean hasDroppedFollower(Members members) {
+        DivisionInfo info = log.division().getInfo();
+        int followers = (change.isDone() ? log.voters().size() : members.size()) - 1;
+        boolean lacksOne =
+                info.isLeaderReady() && info.getRoleInfoProto().getLeaderInfo().getFollowerInfoCount() < followers;
+        looksWithoutFollower = lacksOne ? looksWithoutFollower + 1 : 0;
+        return looksWithoutFollower > LOOKS_BEFORE_STEP_DOWN;
     }
 
     /** Each must know all five first. One that restarted would otherwise ask only the old ones what it has missed. */
