@@ -72,6 +72,12 @@ With loans that lapse, the simulation fences a cell that is only cut off, and le
 and links. It does so only where there is no quota and the level is 1: a seed at level 0 showed the owner taking back a loan that the
 cell still held, as it must where loans never lapse. Another seed showed a fenced cell answering an amendment with 503 for ever. It now says 410.
 
+## A quota that comes back
+
+Seeds that always lose the amending cell found one more fault, twice in 6,000. A lifted quota was lent in huge amounts. When it was put back, a query
+that had been planned without it passed the ledger's check on that loan. I first blamed the standing shares, and that fix changed nothing. A lifted quota is no
+longer lent. If one is put back before its earlier loans have returned, such a query can still pass, within the earlier limit.
+
 ## The models
 
 The Spin models were written after the code, not before, and found nothing that the simulation had not. `moves.pml` holds in 45,821 states, and

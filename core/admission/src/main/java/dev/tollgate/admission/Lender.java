@@ -144,7 +144,9 @@ final class Lender {
     }
 
     private boolean hasStandingLoans(ResourceState stock) {
-        return Terms.standingShare(stock.resource) > 0 && stocks.estate().hasLevel(FeatureLevel.ONE);
+        return !stocks.estate().isLifted(stock.index)
+                && Terms.standingShare(stock.resource) > 0
+                && stocks.estate().hasLevel(FeatureLevel.ONE);
     }
 
     /** A small gap is not worth its records while the level moves with other cells' use. */
@@ -183,6 +185,9 @@ final class Lender {
     }
 
     private long allowance(ResourceState stock) {
+        if (stocks.estate().isLifted(stock.index)) {
+            return 0; // If the quota came back, a query that was planned without it would pass on that loan.
+        }
         long share = (long) (FLOAT_SHARE * stock.free() / peers.size());
         return inShortage(stock) || share < LEAST_FLOAT * stock.capacity() ? 0 : share;
     }
