@@ -73,7 +73,10 @@ final class Plans {
     /** The same for two plans that differ only in their constants. */
     static String shape(SparkPlan plan) {
         String source = plan instanceof FileSourceScanExec scan
-                ? scan.relation().location().rootPaths().headOption().toString()
+                // A pruned table's paths are its partitions', which depend on the constants.
+                ? scan.tableIdentifier().isDefined()
+                        ? scan.tableIdentifier().toString()
+                        : scan.relation().location().rootPaths().headOption().toString()
                 : "";
         return plan.nodeName()
                 + source
