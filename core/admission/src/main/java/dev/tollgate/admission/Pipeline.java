@@ -71,7 +71,6 @@ final class Pipeline implements Booking.Listener {
     private final Holds holds;
     private final WaitingRoom waitingRoom;
     private final CheaperLater cheaperLater;
-    private final LargeQueries large = new LargeQueries();
     private final Earmarks earmarks;
     private final Takeovers takeovers;
     private final StallDetector stalls;
@@ -104,7 +103,6 @@ final class Pipeline implements Booking.Listener {
     void start(Attempt attempt) {
         attempt.expectedS = pricing.expectedS(attempt.query);
         attempt.bulk = attempt.query.cores() * attempt.expectedS / attempt.value;
-        large.arrived(attempt);
         intake.add(attempt);
     }
 
@@ -130,13 +128,12 @@ final class Pipeline implements Booking.Listener {
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
     private void plan(Attempt attempt, @Nullable Plan draft) {
         Query query = attempt.query;
-        double threshold = large.thresholdOf(attempt, time.now());
         holds.giveBack(attempt);
-        Plan plan = draft != null ? draft : planNow(query, threshold);
+        Plan plan = draft != null ? draft : planNow(query, attempt.value);
         if (plan.verdict() instanceof Verdict.Refuse refuse
                 && !attempt.isQuote
                 && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
-            plan = planNow(query, threshold);
+            plan = planNow(query, attempt.value);
         }
         if (attempt.isQuote) {
             dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
