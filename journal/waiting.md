@@ -111,3 +111,71 @@ With 10 s on every query it took them from 0.81% to 0.78%.
 The second rule looked right and still grew with the crowd. Under prices a resource is rarely full: it has free room that
 nobody can afford, and every release offered that same room again. A turn of the leader also planned up to 170 woken queries
 before it looked at its inbox, which put 7 to 13 ms on a new query's p99. It now takes about three.
+
+## The second design
+
+Everything above was fitted to `day` with polite tenants, and is gone: seniority, the smaller headroom, gathering and the budget of second looks.
+Small replays showed why. Letting `ocean`'s queries wait refused more of them, not fewer. Twelve waiting queries held the estate nearly
+empty. A tenant's backlog shut out another tenant, a value of 1,000 waited behind six of 1, and nothing was ever held on a quota.
+
+The new rules are in [docs/waiting.md](../docs/waiting.md). The trials below are replays of seed 2 under the new prices. Entries are the percent
+of value refused, and in brackets the percent of the largest 1% admitted. The variants were system properties in a scratch build, and are not committed.
+Each entry is one run, and small differences may be noise.
+
+### Held room
+
+| design | `facebook`, 300 s | `ctc`, 300 s | `ctc`, wait = duration | `alibaba`, 300 s |
+| --- | --- | --- | --- | --- |
+| no waiting | 5.94 (65) | 6.04 (57) | 6.04 (57) | 1.64 (28) |
+| nothing is held | 1.32 (77) | 0.52 (82) | 1.75 (89) | 1.16 (30) |
+| two resources; a full holder may pay 30 times its value | 3.42 (82) | 0.42 (83) | | 1.17 (28) |
+| the same, with an allowance of 10 | 2.78 (83) | | 2.11 (89) | |
+| the holder's own run counts toward the allowance | 2.25 (81) | | 1.83 (90) | |
+| only in the last 40% of the wait | 2.66 (85) | | 1.92 (89) | |
+| never on links | 1.30 (78) | | 2.19 (91) | |
+| a holder pays only its value | 3.27 (83) | | 1.77 (89) | |
+| **one resource, a link only if nothing else blocks, and only its value** | 1.33 (78) | | | 1.16 (29) |
+
+**We expected the test of worth to make every hold harmless. On links it did not.** A refusal names several full links, and the query needs a whole
+route. The holds idled links that it then did not use, and the test saw only one link's traffic. With that first design, waiting also raised `ocean`'s refusals from 10.9% to 18.8%.
+With the last, it cut them to 9.6% on seed 2. Holding still gains nothing on these traces. It is there for the query that needs most of a site or quota.
+
+The first design kept 4% of a held resource open. A table test showed that a steady stream refills that slack from each release, so the hold never grows.
+
+### Large queries
+
+The aim was 85% of the largest 1% on `day` with 300 s, with no more refused than without waiting. **We missed it, and raise no threshold at all.**
+In the trials, a large query's threshold rose with the square of the time, over the last part of its wait.
+
+| gain | times the mean work | from | `day`, 300 s | `facebook` | `alibaba` |
+| --- | --- | --- | --- | --- | --- |
+| no waiting | | | 1.29 (51) | | |
+| **none** | | | 0.86 (57) | 1.33 (78) | 1.16 (29) |
+| 1 | 8 and up | 0.5 | 0.84 (64) | | |
+| 2 | 11 to 30 | 0.5 | 0.93 (70) | | |
+| 4 | 11 to 30 | 0.8 | 1.05 (76) | | |
+| 3 | 8 to 30 | 0.5 | | 1.42 (80) | 1.20 (32) |
+| 3 | 8 and up | 0.5 | 1.79 (77) | 1.74 (89) | 1.23 (34) |
+| 10 | 11 to 30 | 0.8 | 2.26 (81) | | |
+| 15 | 10 to 40 | 0.9 | 2.37 (84) | | |
+| 3 | every query | 0.5 | 2.87 (73) | | |
+
+We first chose the gain of 4, which commit 2038af6 has. On seed 1 it refused 1.43% (75), against 0.93% without waiting, and was no better on any real trace. So it went.
+
+There is a cliff at about 77%: the admitted work stays under 90%, and each further large query pushes out many. The first design reached 92% at 94% of the work, under
+prices that let sites stand at 98%. We did not find what stops the new ones at 90%. Counting a waiting query's refusal for a quarter, or a twentieth, did not help.
+
+- **Paying for large queries out of what waiting had saved** looked like a proof that waiting cannot hurt. Crediting the whole surplus never bound. A tenth of it gave 0.92 (64), no better than a small gain.
+- **The smallest first**, within a tenant, gave 3.00 against 3.42 on `facebook`, 0.50 against 0.42 on `ctc` and 1.35 against 1.17 on `alibaba`. Age is easier to explain.
+- **A threshold that starts at 0.3 of the value** gave 1.42 against 1.32 on `facebook`.
+
+### Money
+
+Waiting for a cheaper placement cut the bill at 300 s from $42,900 to $28,900 on `ctc`, from $22,400 to $18,000 on `alibaba` and from $12,500 to $12,200 on
+`facebook`. Refusals went from 0.42 to 0.42, 1.36 to 1.17 and 3.37 to 3.42.
+
+### The second look
+
+It had a budget of 0.25% of arrivals, and also applied in a single cell, which had slowed two refusals in `LeaderTest`. Now only room that other cells hold is doubted,
+and only by the first query to find a resource full in 20 s. A completion that is on its way from a client of the same cell is no longer waited for.
+Gathering was dropped untried against the new prices. A crowd that is queued together is still planned smallest first.
