@@ -111,6 +111,10 @@ whole list has confirmed the absence, which also covers a state that a later Tri
 
 The cost is that large statements pass one at a time. While any wait, the router lists the clusters ten times a second.
 
+The first version locked a new cluster for good. With the real gateway still starting, nine posts were admitted and went
+nowhere. The router cancels nothing until a list has shown a user's query, and no query could get past the nine. Stale
+posts now make way there too, but keep their leases until the list is proven.
+
 ## Transactions and spooling
 
 A transaction's ID first appears in the reply to `START TRANSACTION`, which does not pass the router. All transactions

@@ -48,6 +48,9 @@ final class SiteWatch {
 
         boolean doomed;
 
+        /** Whether it would have been cancelled, had the list been proven. */
+        boolean overdue;
+
         /** Whether it was missing from the last list, and since when. */
         boolean over;
 
@@ -268,14 +271,22 @@ final class SiteWatch {
         } else if (run.queryId != null) {
             run.over = true;
             run.overNanos = askedNanos;
-        } else if (sight.proven() && isTooLate(Duration.ofNanos(askedNanos - run.sinceNanos))) {
-            giveUp(id);
+        } else {
+            unstarted(id, run, Duration.ofNanos(askedNanos - run.sinceNanos));
         }
     }
 
-    private boolean isTooLate(Duration unstarted) {
-        return unstarted.compareTo(startTimeout) > 0
-                || (unstarted.compareTo(StartGate.GRACE) > 0 && gate.crowded(site));
+    private void unstarted(String id, Run run, Duration age) {
+        boolean inTheWay = age.compareTo(StartGate.GRACE) > 0 && gate.crowded(site);
+        if (sight.proven()) {
+            if (inTheWay || run.overdue || age.compareTo(startTimeout) > 0) {
+                giveUp(id);
+            }
+        } else if (inTheWay && gate.hasQueue()) {
+            // It may be running unseen. Only a statement that starts can show otherwise, so one must get through.
+            run.overdue = true;
+            run.leaveGate();
+        }
     }
 
     private void giveUp(String id) {

@@ -89,6 +89,22 @@ class SiteWatchTest {
     }
 
     @Test
+    void postsThatNeverStartDoNotLockANewClusterOut() {
+        bench.leases.siteCores = 100;
+        bench.fra.queries.clear();
+        bench.restart();
+        List<String> stale = List.of(bench.admit(), bench.admit());
+        CompletableFuture<Router.Route> next = bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of());
+        bench.pass(5);
+        assertThat(next).isDone();
+        assertThat(bench.leases.renewed).as("they may be running unseen").containsAll(stale);
+        String id = next.join().externalHeaders().get(Router.TRACE_TOKEN);
+        bench.fra.run("q1", id);
+        bench.pass(2);
+        assertThat(bench.leases.renewed).containsExactly(id);
+    }
+
+    @Test
     void largeStatementsThatStartAllGetThroughTheGate() {
         bench.leases.siteCores = 400;
         List<CompletableFuture<Router.Route>> posts = Stream.generate(
