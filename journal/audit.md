@@ -46,3 +46,13 @@ files. The first version took 47 s for 374,131 decisions, on a 32-core Xeon with
 the audit's own thread in reading the record, so that now runs on all cores. A later run took 52 s, but in a heap of 256 MB
 and as a new process, so the gain is not yet measured. The histories are still checked on one thread, which is the next
 thing to change.
+
+## Time and memory
+
+The evidence is split by ID into 509 temporary files, which are checked one at a time. Memory goes to the live
+reservations, one such file, and the entitlements of the busiest resource.
+
+Two million admissions at one site take 54 s in a heap of 512 MB, without the parsing and fetching:
+`./mvnw test -pl tools/audit -am -Dtest=AuditBenchmark -DargLine=-Xmx512m`. With them, `tollgate audit` took 52 s in a heap of
+256 MB for 374,131 decisions of the `day` workload and a record of 896 MB. Both ran on a 32-core Xeon with a load average
+above 40 from other work.

@@ -92,3 +92,22 @@ replica was not ready again until the traffic had ended.
 A shutdown hook covers Ctrl-C, but not SIGKILL. So the nodes of a demo or a test read a pipe from their parent, and halt
 when it closes. A pid alone is no proof of identity, so each process carries the cluster's random ID in its arguments,
 and is signalled only if that matches.
+
+## Accuracy
+
+`./mvnw test -Dquick -pl testing/testbed -am -Dtest=EmulatorBenchmark` measures it. On 32 busy Xeon cores:
+
+| measure | result |
+| --- | --- |
+| a round trip's excess over its `rtt_ms` | p50 0.95 ms, p99 6.2 ms |
+| the same, while 20 connections fill the link's bulk lane | p50 0.55 ms, p99 5.2 ms |
+| those connections' rate, with a limit of 1 MB/s | 0.994 MB/s |
+| 5,000 writes of 1 KB, there and back over a 20 ms route | 40 ms; 115 ms the first time |
+| the most that its one thread carries | 290 MB/s each way |
+
+100 sites are about its limit: their 131 processes take 26 GB, and the emulator holds 18,000 open files, so check
+`ulimit -Hn`. For rates at that size, use `--wan off` or real machines.
+
+The JVM options that `up` picks: with fewer than 8 cores, nodes use the quick compiler and the serial collector. With more, they use the full JIT, and
+replicas use G1. Their young generations share a tenth of the memory, up to 4 GB each, unless you give a heap size or that
+leaves each under 256 MB. Linux's huge pages are used where they must be asked for. Workers always use the first. All inline less than the default, which shortens the warm-up, and skip the bytecode verifier, which shortens the start.

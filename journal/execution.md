@@ -1,7 +1,7 @@
 # Running the placements
 
 A reservation is a claim about what a query will get. Until workers moved bytes, nothing tested that claim, or showed
-what refusing an eighth of the queries buys. The current figures are in [docs/workers.md](../docs/workers.md). The choices
+what refusing an eighth of the queries buys. [docs/workers.md](../docs/workers.md) says how to run it. The choices
 below were made by reasoning unless they give numbers: only one design was built.
 
 ## Who calls whom
@@ -70,3 +70,30 @@ A worker's JVM uses 1.5 s of CPU just to start, and then compiles the same code 
 the demo therefore hosts its workers, which still use real sockets and the emulated links. Other work shared those cores,
 and not equally in the two runs. At 1:100,000 the streams' headers outweighed small outputs, and one link carried 58% more
 than its plan, so the scale went down.
+
+## The comparison in full
+
+The first 120 s of the basic `ocean` trace (4,028 queries), on 48 workers at 1:1,000, with the default drain. Each
+column is one run on a fresh cluster, on 32 Xeon cores that other work kept at a load average of 50 to 145.
+
+| | Tollgate | everything let in |
+| --- | --- | --- |
+| queries run | 3,510 | 4,028 |
+| finished on time | 3,362 | 2,197 |
+| late | 0 | 1,552 |
+| not yet due at the end | 148 | 279 |
+| `on_time_percent` | 100 | 58.6 |
+| slowdown: mean, p50, p99 | 1.01, 1.01, 1.09 | 1.65, 1.08, 9.1 |
+| bytes that arrived whole | 7.6 GB | 6.5 GB |
+| all links: carried of planned | 12.95 of 13.00 GB | 15.9 of 26.4 GB |
+| directed links within 2% of their plan | 42 of 42; the worst is 1.0% short | 11 of 42 |
+| `sin>fra`: carried of planned | 140 of 141 MB | 217 of 991 MB |
+| `nrt>sjc`: carried of planned | 270 of 271 MB | 441 of 1,526 MB |
+| the highest `peak_percent` | 98.0 | 100.5 |
+
+The right column lacks both admission and placement by load, so it shows what the two buy together. Its slowdown is a
+lower bound, since overdue queries were stopped. Bytes are counted on delivery, so a late one falls in the next five
+seconds, and a full link can read a little above 100%.
+
+The emulator holds two open files for each link that each running stream crosses. With everything let in they pile up,
+and passed a limit of 20,000 after 143 s of `ocean`.

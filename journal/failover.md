@@ -217,3 +217,8 @@ Under load, on a machine at a load average of 90 to 210, with seed 1:
 | `two-sites` | at most 5.1 s in 12 pairs |
 
 Losing both `sin` and `sjc` cuts `nrt` and `hkg` off from the rest. Their cell then has no majority on either side, and no layout that commits inside the region could give it one.
+
+## Slow cases, timed by hand
+
+These are the times to the next read on three idle sites from `up`. A leader that can send but not hear (`wan cut-link`) costs 2.6 to 4.3 s.
+A killed one costs 3.0 to 3.6 s if the replicas are 410 ms apart, and 12 s at 900 ms.

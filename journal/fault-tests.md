@@ -226,3 +226,22 @@ No scenario, simulation check or model changed, and the audit changed only in ho
 | `ThrottleTest` | The wait must be half as long, but only in the last 5 s of 10. The earlier bound on open queries is back beside it. |
 | `RoutingTest` | It skipped other messages while it waited for the news. Restored: each must come within 20 s, and only the echoes of standby probes are passed over. |
 | `Receipts` calls a short stream short, whichever note comes first | As strict. A whole stream with a wrong checksum is still called changed. |
+
+## Results against the targets, before five replicas were the default
+
+All 16 scenarios pass with `--seed 60413`, and miss no target. Their audits cover 675,758 requests. Each ran once, on a
+32-core AMD EPYC with up to three other clusters beside it, at the load average shown.
+
+| scenario | target | measured | load |
+| --- | --- | --- | --- |
+| `grab` | Never above 100% of the link, and at least 90% used | Never above 100%. With values of 10^9, 99% is used in both grabs. With values of 1, seconds later, 96% and 100%. | 111 |
+| `site-crashes` | Nothing stays reserved, and any whole resource can be taken | All 54 resources, from both sides. Each crash caught 38 to 79 queries in flight. | 47 |
+| `peak` | The cell admits again within 5 s | 1.7 to 3.9 s, at 200 queries a second. Of the queries that it held up, 92% to 95% are admitted. | 68 |
+| `peak` | Unrelated queries do not notice | For 5 s after: none is `unreachable`, and at least 98% are admitted, against 95% to 97% before. The p99 wait is 197 to 505 ms, against 227 to 702 ms. | 68 |
+| `continent` | Both sides admit, nothing crosses, and all capacity returns | 1,489 admitted inside and 7,984 outside, none across. The first crosses 1.1 s after the repair. | 43 |
+| `five-replicas` | Three of five admit within 5 s | 2.1 to 2.6 s | 83 |
+| `fence` | The loan comes back, and not before its 60 s lease is out | 84.6 s after the fence, with `--seed 1` | 90 |
+
+`grab` runs on prices as stale as the emulated WAN makes them. The simulation runs it on
+prices that are 1 s stale. In `peak`, an unrelated query has its home, and its placement or the sites that it names,
+in other cells. Power loss, and a monotonic clock that jumps, are not among these scenarios.

@@ -26,3 +26,9 @@ A report is good for 20 s, so a node that is down holds the level back. The alte
 fail on its return. That turns one dead node into one that cannot start, at the worst time.
 
 One level covers the whole release. A level for each feature would allow nothing more, since there is no build between them.
+
+## An upgrade under load
+
+`testing/upgrade/check OLD_HOME` upgrades a local cluster of an older build under load, tries going back before and after
+the level rises, and audits the promises. From the first release, with 6 sites of one agent each, it lost no lease, and refused 69 of 2,446
+queries as `unreachable` while those agents restarted.

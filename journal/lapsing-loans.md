@@ -100,3 +100,6 @@ the last check's queries still held every resource, so hardly a lease was grante
 `NeverOverbooked` had to change, since a cut-off cell's ledger holds leases whose room has been given out again. It leaves
 one out only if its loan was written off and its promise has run out. `LoansCoverPromises` is new and stricter: it fails when
 a loan lapses early, even if nobody takes the room. The audit no longer counts an answer with `remaining_s` 0 as an entitlement.
+
+In `faults lost-borrower cut-borrower lost-quota`, on a busy 32-core machine, the loans were seen back 97 s after the loss, and a crashed
+region admitted 11 s after its restart.

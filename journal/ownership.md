@@ -82,3 +82,15 @@ longer lent. If one is put back before its earlier loans have returned, such a q
 
 The Spin models were written after the code, not before, and found nothing that the simulation had not. `moves.pml` holds in 45,821 states, and
 `versions.pml` in 6.6 million with two edits and 47.9 million with three. Nine broken variants are rejected.
+
+## A move, step by step
+
+A moved resource gets a new index in the configuration. The old index stays with the old owner, takes no new work, and
+drains. Running queries go on, and are renewed there.
+
+1. The new owner starts by withholding all of the resource.
+2. Once the old owner has logged the move, it reports what it still has reserved or lent. That figure only falls.
+3. The new owner logs each lower figure, and uses the rest. `/v1/capacity` counts what is withheld as reserved.
+
+So the resource takes no work for about a second. A fenced owner cannot report. Then each living cell reports its own
+reservations, and the fenced cells' are taken to end after `--leases-end-in`, plus 1% and 1 s.

@@ -46,3 +46,23 @@ One continent's nodes were started with `fsync` and `fdatasync` replaced by func
 load. Their cell had not answered again when the run ended, over a minute later, and the audit reported its history as
 unreadable. With real syncs the same fault had cost 35 s and no record. The nodes' logs from this run were not kept, so
 which file was damaged is not known.
+
+## Summary of the first release's runs
+
+The 12-site estate ran on 45 virtual machines of one core each, from a `configure` kit with `--workers 12`. Round trips
+between the continents were 80 to 150 ms. The nodes were started by `tollgate node`, so the `ssh` loop and the systemd
+unit of the manual have not been tried. A power loss dropped every write that was not synced.
+
+| load | faults | result of one run |
+| --- | --- | --- |
+| `load --execute`, 2,000 queries a minute for 75 s | A leader's site loses power for 15 s. | All 2,558 queries decided, the slowest in 4.9 s. No lease lost. On the workers, 277 queries failed with the site. |
+| `load --abandon-percent 2`, 200 a second for 260 s | The same; a continent cut off; a leader's site unable to send; a clock moved an hour; each continent in turn loses power, with all three replicas of its cell. | All 52,314 queries decided. A whole cell took 20 to 35 s to come back, so its holders gave up 2,549 leases. |
+
+Two more runs used 12 machines of two cores, each with a site's agent and any replica, and no workers.
+
+| load | faults | result of one run |
+| --- | --- | --- |
+| `load --abandon-percent 2`, 200 a second for 270 s | A rolling upgrade from d99493d to d43ce8a, and then the faults of the second run, but for the clock. | All 54,036 queries decided, the slowest in 15 s. A whole cell was back 8 to 10 s after its power was. No lease lost. |
+| the same for 265 s, at 46d2cea | Those faults with no upgrade. The leader's site was unable to hear. | All 53,305 queries decided, the slowest in 22 s. Holders gave up 217 leases. |
+
+`tollgate audit`, given the outages, found all four promises kept in all four.

@@ -132,3 +132,21 @@ The new simulation was then run against the first release's core, with the calls
 Reaching a fault is not the same as reaching it often. As planted bugs in today's code, the lowered capacity was found by 3 seeds in 3,652 and
 the twice-decided ID by none in 1,500. Each needs four or five things at once. Two compound steps, which shrink what is on loan and
 then silence its owner, and which lose the amending cell while it is silent, raised that to 14 and 6 in 1,500.
+
+## Results of the scripted scenarios and the loan model
+
+`ScenariosTest` scripts these on 12 sites in three regions, under the same checks.
+
+| scenario | result |
+| --- | --- |
+| 12 cells want five times one link within a second, on fills and prices 1 s stale; 20 seeds | Never above 100%. At least 96% is used by queries of 1/120 of the link, and at least 90% by queries of a tenth. |
+| The same, with the loans 1 s late too | Never above 100%. Queries that may wait 10 s use at least 90%. Those that may not wait use 10% to 74%, since a loan takes longer than their decision may. |
+| 20 sites crash just after their leader proposes an admission or a loan; 3 and 12 cells | Every lease ends, and one query can take any whole site or link. |
+| A region is cut off for 5 minutes | Both sides admit all their own queries, none is admitted across the cut, and all capacity returns. |
+
+| command | borrowers | capacity | uncommitted entries | states |
+| --- | --- | --- | --- | --- |
+| `testing/spin/check loans` | 2 | 2 | 2 | 110,590 |
+| `testing/spin/check loans` | 1 | 3 | 3 | 230,258 |
+| `testing/spin/check --full loans` | 2 | 3 | 3 | 36,714,134 |
+| likewise, `terms.pml` for a quota | 1 | 2 | | 74,993,417 |
