@@ -8,7 +8,7 @@ import java.util.TreeMap;
 
 /** A network namespace for each site, joined by links that the kernel limits. Plain Spark cannot use the emulated WAN. */
 final class Namespaces {
-    static final String SUBNET = "10.77.0.";
+    static final String SUBNET = "198.18.0.";
 
     private final String prefix = "tollgate-" + ProcessHandle.current().pid() + "-";
 
