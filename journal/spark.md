@@ -77,3 +77,9 @@ Tollgate refused 38 queries while its links carried about a quarter of their rat
 We then raised the rate to 5, which asks 170% of that link. The rate of 2 was not run again. Even at 5 Tollgate's links carry
 under 40% of their rate, since a query holds them while it computes, and a relay never lends an idle rate. That is where the next
 gain lies. By kind, it finished 107 joins, 21 distinct counts and 172 summaries on time, and the fair scheduler 43, 47 and 52.
+
+## Learning sizes
+
+The first measurement stayed 1.7 times wrong at the median, and 8 at worst, after five runs. A scan's shape held its
+first path, which after pruning is a partition's, so each day was a new shape. With the table's name it is 1.2 and 1.4.
+The overload runs above were made before this fix.
