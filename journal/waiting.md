@@ -160,7 +160,7 @@ In the trials, a large query's threshold rose with the square of the time, over 
 | 15 | 10 to 40 | 0.9 | 2.37 (84) | | |
 | 3 | every query | 0.5 | 2.87 (73) | | |
 
-We first chose the gain of 4, which commit 2038af6 has. On seed 1 it refused 1.43% (75), against 0.93% without waiting, and was no better on any real trace. So it went.
+We first chose the gain of 4, which commit 2038af6 has. On seed 1 it refused 1.43% (75), against 0.93% without waiting, and refused more on all four real traces. So it went, and seed 1 now gives 0.84% (61).
 
 There is a cliff at about 77%: the admitted work stays under 90%, and each further large query pushes out many. The first design reached 92% at 94% of the work, under
 prices that let sites stand at 98%. We did not find what stops the new ones at 90%. Counting a waiting query's refusal for a quarter, or a twentieth, did not help.
