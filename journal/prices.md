@@ -98,3 +98,11 @@ All three were missed by the fit, since no trace has them. We found the first tw
 
 The planner had one too. On an idle estate, a job whose unsplittable inputs had a choice of copies and only just fitted was moved, or refused. That is bin
 packing, and it now gets a short tabu search.
+
+## A live cluster against `replay`
+
+On the first 20 minutes of `alibaba` with seed 2, a cluster from `up` with the emulated WAN refused 0.79% for $2,076, driven by
+`load --seconds 1200`. `replay` refused 0.77% for $2,032. Both ran a slightly earlier tuning.
+
+The herding trial is `testing/benchmarks/run prices.Herding 30 200 tollgate:1:0 tollgate:12:5 no-damping:12:5`: 12 cells, gossip 5 s late and 30 times
+the usual rate. It too ran before the last change to the prices.

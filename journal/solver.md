@@ -137,3 +137,66 @@ The likely cause is that the exact solver finds room for a large transfer by tak
 and small queries then cannot send their outputs. That was not isolated: hiding 0.2% of a query's rate on each link
 gained only 0.3 points on `day` and 0.6 on `ocean`. `cheapest` stays exact, since that is what its name says. A claim against it should
 also be held against the first row.
+
+## Figures under the first prices
+
+These stood in docs/placement.md. They were not measured again after the prices were replaced.
+
+All are one thread's CPU time on JDK 17. The times for one plan are from a virtual machine with 32 AMD EPYC cores, and the rest
+from a 32-core Xeon that other programs kept fully busy. The workloads are
+[generated](../docs/workloads.md) with seed 3, and replayed in one cell.
+
+### Time for one plan
+
+`testing/benchmarks/run planner.PlanningTime 3 day ocean storm tail wide`
+
+| workload | sites | mean µs, over six runs | median | p99 | p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| day | 12 | 16.8 to 18.4 | 14.8 | 64 | 126 |
+| ocean | 12 | 21.5 to 24.0 | 14.0 | 143 | 231 |
+| storm | 12 | 16.3 to 17.9 | 14.4 | 58 | 112 |
+| tail | 12 | 18.3 to 20.7 | 17.0 | 69 | 128 |
+| wide | 100 | 65.7 to 71.1 | 55.6 | 282 | 675 |
+
+The last three columns are medians over the runs. Each run had four cores to itself, and the demo ran on two others. The aim
+of 20 µs at 12 sites is missed on `ocean`, and in three runs of `tail`. The machine matters: another with AMD EPYC cores
+took 12.5 µs on `day`, 12.7 to 15.2 on `ocean` and 12.4 on `tail`, under a profiler. A third missed the aim on
+every shape in some of five runs: 18 to 30 µs at 12 sites, and 79 to 102 at 100.
+
+`testing/benchmarks/run jmh PlannerBenchmark -f 1 -wi 3 -w 1 -i 5 -r 1` times the planner alone, on a busy estate: 15.0 ± 6.8 µs on
+`day`, 19.0 ± 2.6 on `ocean` and 76.5 ± 6.7 on `wide`.
+
+### Against OR-Tools
+
+These are contested queries: refused, split, or costing at least a tenth of their value above idle. OR-Tools solves a
+model of flows on links, with GLOP, or SCIP if some work is unsplittable. The gap is against 48 segments for each curve.
+Its time is for 8 segments, and leaves out building the model. "Missed" counts placements that only OR-Tools found.
+
+```
+testing/benchmarks/run planner.SolverComparison 3 day:tollgate:20 ocean:tollgate:80 storm:tollgate:60 tail:tollgate:16 \
+    wide:tollgate:500 ocean:balance:100
+```
+
+| workload | policy | queries | fit | missed | mean gap | worst gap | planner µs | OR-Tools µs | ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| day | tollgate | 439 | 439 | 0 | 0.21% | 2.7% | 15 | 6,185 | 424 |
+| ocean | tollgate | 283 | 280 | 0 | 0.23% | 4.8% | 21 | 26,423 | 1,235 |
+| storm | tollgate | 283 | 256 | 0 | 0.20% | 2.2% | 19 | 9,082 | 491 |
+| tail | tollgate | 392 | 392 | 0 | 0.66% | 5.0% | 21 | 8,148 | 383 |
+| wide | tollgate | 35 | 35 | 0 | 0.28% | 1.7% | 105 | 493,939 | 4,719 |
+| ocean | balance | 236 | 118 | 0 | 0.42% | 26.4% | 47 | 13,280 | 284 |
+
+`AgainstExactSolverTest` holds feasibility, cost and reasons against OR-Tools on small random cases in every build.
+
+### The largest queries
+
+`testing/benchmarks/run planner.LargeQueries` builds each case on 100 sites around a hidden placement. Every resource has free
+only what that placement needs, times the slack. The cases are splittable, mixed, unsplittable and joined, 20 of each.
+
+| inputs | slack 10 | slack 2 | slack 1.2 | slowest plan, refusals at slack 0.9 included |
+| --- | --- | --- | --- | --- |
+| 32 | 80 of 80 placed | 80 of 80 | 80 of 80 | 14 ms |
+| 256 | 80 of 80 | 76 of 80 | 19 of 80 | 26 ms |
+
+So a query of hundreds of inputs that only just fits can be missed, and gets a retryable `no_capacity`. A query that
+spreads over dozens of sites can also reach the limit on steps, and is then placed at well above the least cost.

@@ -83,3 +83,11 @@ gain lies. By kind, it finished 107 joins, 21 distinct counts and 172 summaries 
 The first measurement stayed 1.7 times wrong at the median, and 8 at worst, after five runs. A scan's shape held its
 first path, which after pruning is a partition's, so each day was a new shape. With the table's name it is 1.2 and 1.4.
 The overload runs above were made before this fix.
+
+`testing/spark/run sizes` runs 13 statements, each time with constants that they have not had. Queries this small are
+mostly fixed costs, which the default for a new shape leaves out.
+
+| earlier runs of the shape | 0 | 1 | 3 | 5 |
+| --- | --- | --- | --- | --- |
+| CPU time is wrong by a factor of: median, worst | 5.6, 18 | 1.9, 3.7 | 1.3, 1.8 | 1.2, 1.4 |
+| statements that were resized | 3 | 1 | 1 | 0 |
