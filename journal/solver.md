@@ -140,7 +140,7 @@ also be held against the first row.
 
 ## Figures under the first prices
 
-These stood in docs/placement.md. They were not measured again after the prices were replaced.
+These stood in docs/placement.md. They date from before the prices were replaced.
 
 All are one thread's CPU time on JDK 17. The times for one plan are from a virtual machine with 32 AMD EPYC cores, and the rest
 from a 32-core Xeon that other programs kept fully busy. The workloads are
