@@ -53,8 +53,8 @@ final class Call {
     final CompletableFuture<Reply> answer = new CompletableFuture<>();
     final long startedUs = ClientClock.micros();
     private final @Nullable HttpRequest document;
-    private @Nullable Map<Node, Long> barredUntilUs;
-    private @Nullable Map<Node, Integer> stalls;
+    private @Nullable Map<NodeState, Long> barredUntilUs;
+    private @Nullable Map<NodeState, Integer> stalls;
     long sentUs;
     int failures;
 
@@ -111,14 +111,14 @@ final class Call {
                 "POST", path + action + timeout, actual == null ? new byte[0] : Json.bytes(Map.of("actual", actual)));
     }
 
-    void bar(Node node, long untilUs) {
+    void bar(NodeState node, long untilUs) {
         if (barredUntilUs == null) {
             barredUntilUs = new HashMap<>();
         }
         barredUntilUs.put(node, untilUs);
     }
 
-    void stalledAt(Node node) {
+    void stalledAt(NodeState node) {
         if (stalls == null) {
             stalls = new HashMap<>();
         }
@@ -126,11 +126,11 @@ final class Call {
     }
 
     /** How often that node has kept it long, and then given no answer. */
-    int stallsAt(Node node) {
+    int stallsAt(NodeState node) {
         return stalls == null ? 0 : stalls.getOrDefault(node, 0);
     }
 
-    long barredUntilUs(Node node) {
+    long barredUntilUs(NodeState node) {
         return barredUntilUs == null ? 0 : barredUntilUs.getOrDefault(node, 0L);
     }
 }

@@ -27,12 +27,12 @@ final class Dispatcher {
 
     /** The site stands for the ID's home, so that a cell that is down holds up no other cell's calls. */
     private record LaneKey(
-            Node node, Call.Pace pace, @Nullable String site) {}
+            NodeState node, Call.Pace pace, @Nullable String site) {}
 
     private final Context context;
     private final ClientOptions options;
     private final Transport transport;
-    private final List<Node> nodes;
+    private final List<NodeState> nodes;
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
     private final Set<Call> open = new HashSet<>();
     private boolean closed;
@@ -41,7 +41,9 @@ final class Dispatcher {
         this.context = context;
         this.options = options;
         transport = new Transport(context.owner(), options);
-        nodes = options.urls().stream().map(url -> new Node(url, transport)).toList();
+        nodes = options.urls().stream()
+                .map(url -> new NodeState(url, transport))
+                .toList();
         context.owner().setPeriodic(WATCH_MS, timer -> nodes.forEach(node -> node.watch(ClientClock.micros())));
     }
 
@@ -57,7 +59,7 @@ final class Dispatcher {
     void close() {
         closed = true;
         List.copyOf(open).forEach(call -> fail(call, "The client was closed before the answer came."));
-        nodes.forEach(Node::close);
+        nodes.forEach(NodeState::close);
     }
 
     private void send(Call call) {
@@ -66,7 +68,7 @@ final class Dispatcher {
             return;
         }
         long nowUs = ClientClock.micros();
-        Node node = choose(call, nowUs);
+        NodeState node = choose(call, nowUs);
         if (call.barredUntilUs(node) > nowUs) {
             sendLater(call, call.barredUntilUs(node) - nowUs);
             return;
@@ -87,9 +89,9 @@ final class Dispatcher {
      * Of the nodes that are up and will take the call now, the most preferred that has stalled it least. If there is
      * none, the first to take it again.
      */
-    private Node choose(Call call, long nowUs) {
-        Node best = null;
-        for (Node node : nodes) {
+    private NodeState choose(Call call, long nowUs) {
+        NodeState best = null;
+        for (NodeState node : nodes) {
             if (node.up() && call.barredUntilUs(node) <= nowUs) {
                 if (call.stallsAt(node) == 0) {
                     return node;
@@ -100,7 +102,7 @@ final class Dispatcher {
         return best != null ? best : Collections.min(nodes, Comparator.comparingLong(call::barredUntilUs));
     }
 
-    private void replied(Node node, Call call, Reply reply) {
+    private void replied(NodeState node, Call call, Reply reply) {
         long nowUs = ClientClock.micros();
         record(node, call, reply, nowUs);
         if (reply.status() == 429) {
@@ -122,7 +124,7 @@ final class Dispatcher {
         return !options.retryBusy() && reply.status() == 429 && call.query() != null && call.failures == 0;
     }
 
-    private void retry(Node node, Call call, Reply reply, long nowUs) {
+    private void retry(NodeState node, Call call, Reply reply, long nowUs) {
         long retryAfterUs = (long) (reply.retryAfterS() * 1e6);
         long pauseUs = Math.min(LONGEST_PAUSE_US, FIRST_PAUSE_US << Math.min(call.failures, 10));
         pauseUs = call.failures++ == 0 ? 0 : ThreadLocalRandom.current().nextLong(pauseUs / 2, pauseUs);
@@ -135,7 +137,7 @@ final class Dispatcher {
         }
         long soonestUs = Math.max(nowUs + pauseUs, call.barredUntilUs(choose(call, nowUs)));
         if (soonestUs > call.dueUs() + options.patience().toMillis() * 1000
-                || nodes.stream().allMatch(Node::untrusted)) {
+                || nodes.stream().allMatch(NodeState::untrusted)) {
             fail(call, "No node gave an answer. The last one tried was " + node.url + ": " + reply.detail());
         } else {
             sendLater(call, pauseUs);
@@ -158,7 +160,7 @@ final class Dispatcher {
         call.answer.completeExceptionally(TollgateException.unanswered(message));
     }
 
-    private void record(Node node, Call call, Reply reply, long nowUs) {
+    private void record(NodeState node, Call call, Reply reply, long nowUs) {
         if (call.operation != null) {
             options.recorder()
                     .accept(new Exchange(

@@ -15,13 +15,13 @@ final class Flight {
     private static final long SLACK_US = 2_000_000;
 
     final long deadlineUs;
-    private final Node node;
+    private final NodeState node;
     private final List<Call> calls;
     private final BiConsumer<Call, Reply> replies;
     private final BitSet replied = new BitSet();
     private boolean landed;
 
-    Flight(Node node, List<Call> calls, BiConsumer<Call, Reply> replies) {
+    Flight(NodeState node, List<Call> calls, BiConsumer<Call, Reply> replies) {
         this.node = node;
         this.calls = calls;
         this.replies = replies;

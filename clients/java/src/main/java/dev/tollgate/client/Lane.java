@@ -30,7 +30,7 @@ final class Lane implements Connections.User {
 
     private final Context context;
     private final Transport transport;
-    private final Node node;
+    private final NodeState node;
     private final BiConsumer<Call, Reply> replies;
     private final Queue<Call> gathered = new ArrayDeque<>();
     private final Call.Pace pace;
@@ -40,7 +40,7 @@ final class Lane implements Connections.User {
     Lane(
             Context context,
             Transport transport,
-            Node node,
+            NodeState node,
             Call.Pace pace,
             ClientOptions.Batching batching,
             BiConsumer<Call, Reply> replies) {

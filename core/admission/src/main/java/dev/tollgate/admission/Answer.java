@@ -2,6 +2,8 @@ package dev.tollgate.admission;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tollgate.admission.status.CellReport;
+import dev.tollgate.admission.waiting.WaitingQuery;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;

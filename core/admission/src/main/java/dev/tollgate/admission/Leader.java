@@ -1,5 +1,21 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.admission.cells.GossipExchange;
+import dev.tollgate.admission.requests.AdminHandler;
+import dev.tollgate.admission.requests.Jurisdiction;
+import dev.tollgate.admission.requests.Promises;
+import dev.tollgate.admission.requests.QueryHandler;
+import dev.tollgate.admission.scheduling.Pipeline;
+import dev.tollgate.admission.scheduling.PriceCheckpoint;
+import dev.tollgate.admission.state.BudgetClock;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.LeaseClock;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.status.CellReport;
+import dev.tollgate.admission.status.ProblemLog;
+import dev.tollgate.admission.waiting.WaitingQuery;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Entry;
@@ -14,25 +30,25 @@ import java.util.function.Consumer;
  * it, with times in microseconds of a monotonic clock. Only {@link #advance} acts on the world.
  */
 public final class Leader {
-    static final Answer RESIGNED = new Answer.Unavailable("The cell is changing its leader.");
+    public static final Answer RESIGNED = new Answer.Unavailable("The cell is changing its leader.");
 
     public static final Answer OVERLOADED =
             new Answer.Overloaded("The cell has more queries from this tenant than it can decide in time.");
 
     private static final long SWEEP_PERIOD = 100 * Timeline.MILLISECOND;
 
-    private final LeaderContext term;
+    private final LeaderContext context;
     private final Timeline time;
-    private final ResourceStates stocks;
-    private final QueryHandler frontDesk;
+    private final ResourceStates states;
+    private final QueryHandler queries;
     private final Pipeline pipeline;
-    private final Exchange exchange;
-    private final AdminHandler backOffice;
+    private final GossipExchange exchange;
+    private final AdminHandler admin;
     private final Jurisdiction jurisdiction;
     private final LeaseClock leaseClock;
     private final ProblemLog problemLog;
     private final Promises promises;
-    private final PriceCheckpoint notebook;
+    private final PriceCheckpoint priceCheckpoint;
     private final BitSet unsettled = new BitSet();
     private boolean reclaiming;
 
@@ -43,19 +59,19 @@ public final class Leader {
      * @param node where echoes should be sent
      */
     public Leader(Applied opening, String node, Decisions decisions, Policy policy, Outbox outbox, long nowMicros) {
-        term = LeaderContext.open(opening, node, policy, outbox, nowMicros);
-        time = term.time();
-        stocks = term.stocks();
-        frontDesk = new QueryHandler(term, decisions);
-        pipeline = frontDesk.pipeline();
-        exchange = new Exchange(term);
-        backOffice = new AdminHandler(term, exchange, frontDesk::undecidedCount);
-        jurisdiction = new Jurisdiction(stocks, exchange.rollbacks());
-        problemLog = new ProblemLog(term);
-        leaseClock = new LeaseClock(term);
-        promises = new Promises(term, exchange);
-        notebook = new PriceCheckpoint(term, opening.notes());
-        BudgetClock.start(term);
+        context = LeaderContext.open(opening, node, policy, outbox, nowMicros);
+        time = context.time();
+        states = context.states();
+        queries = new QueryHandler(context, decisions);
+        pipeline = queries.pipeline();
+        exchange = new GossipExchange(context);
+        admin = new AdminHandler(context, exchange, queries::undecidedCount);
+        jurisdiction = new Jurisdiction(states, exchange.rollbacks());
+        problemLog = new ProblemLog(context);
+        leaseClock = new LeaseClock(context);
+        promises = new Promises(context, exchange);
+        priceCheckpoint = new PriceCheckpoint(context, opening.notes());
+        BudgetClock.start(context);
         time.at(nowMicros, this::sweep);
     }
 
@@ -76,35 +92,35 @@ public final class Leader {
         if (obstacle != null) {
             reply.accept(obstacle);
         } else if (request instanceof Request.Submit submit) {
-            frontDesk.submit(submit.query(), submit.timeoutMs(), reply);
+            queries.submit(submit.query(), submit.timeoutMs(), reply);
         } else if (request instanceof Request.Complete complete) {
-            frontDesk.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
+            queries.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
         } else if (request instanceof Request.Renew renew) {
-            frontDesk.renew(renew.id(), reply);
+            queries.renew(renew.id(), reply);
         } else if (request instanceof Request.Get get) {
-            frontDesk.act(new Entry.Read(get.id()), get.id(), reply);
+            queries.act(new Entry.Read(get.id()), get.id(), reply);
         } else if (request instanceof Request.Cancel cancel) {
-            frontDesk.act(new Entry.Cancel(cancel.id()), cancel.id(), reply);
+            queries.act(new Entry.Cancel(cancel.id()), cancel.id(), reply);
         } else if (request instanceof Request.Quote quote) {
-            frontDesk.quote(quote.query(), reply);
+            queries.quote(quote.query(), reply);
         } else if (request instanceof Request.Amend amend) {
-            backOffice.amend(amend.topology(), amend.baseVersion(), reply);
+            admin.amend(amend.topology(), amend.baseVersion(), reply);
         } else if (request instanceof Request.Assign assign) {
-            backOffice.assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply);
+            admin.assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply);
         } else if (request instanceof Request.Fence fence) {
-            backOffice.fence(fence.cell(), reply);
+            admin.fence(fence.cell(), reply);
         } else if (request instanceof Request.ListQueries) {
-            term.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Waiting(waiting()));
+            context.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Waiting(waiting()));
         } else if (request instanceof Request.LogProblems look) {
             CellReport report = peek().withReplicas(look.replicas());
             problemLog.look(report);
             reply.accept(new Answer.Reported(report));
         } else if (request instanceof Request.Report) {
-            backOffice.report(reply);
+            admin.report(reply);
         } else if (request instanceof Request.RaiseFeatureLevel raise) {
-            backOffice.raiseFeatureLevel(raise.level(), reply);
+            admin.raiseFeatureLevel(raise.level(), reply);
         } else if (request instanceof Request.Sync) {
-            backOffice.sync(reply);
+            admin.sync(reply);
         } else {
             reply.accept(new Answer.Invalid("", "A leader cannot serve " + request.getClass()));
         }
@@ -115,8 +131,8 @@ public final class Leader {
         boolean recovered;
         if (message instanceof Message.Echo echo) {
             recovered = pipeline.proofs().hear(echo);
-        } else if (message instanceof Message.Gossip news) {
-            recovered = exchange.hear(news);
+        } else if (message instanceof Message.Gossip gossip) {
+            recovered = exchange.hear(gossip);
         } else if (message instanceof Message.Probe || message instanceof Message.Crossing) {
             return; // Meant for an agent whose address this replica has taken over.
         } else {
@@ -130,14 +146,14 @@ public final class Leader {
     /** Takes the result of the oldest batch that this leader proposed and has not had back. */
     public void applied(Applied applied, long nowMicros) {
         time.moveTo(nowMicros);
-        if (stocks.takeUp(applied.books())) {
-            term.timeouts().takeUp(stocks.estate());
-            term.pricing().amend(stocks.estate());
+        if (states.takeUp(applied.books())) {
+            context.timeouts().takeUp(states.estate());
+            context.pricing().amend(states.estate());
             exchange.takeUpEstate();
         }
-        term.leases().add(applied);
-        term.proposals().applied(applied);
-        term.leases().removeReleased(applied);
+        context.leases().add(applied);
+        context.proposals().applied(applied);
+        context.leases().removeReleased(applied);
         applied.released().forEach(pipeline::released);
     }
 
@@ -149,26 +165,26 @@ public final class Leader {
     public long advance(long nowMicros, long wallMs) {
         time.moveTo(nowMicros);
         time.runDue();
-        leaseClock.tickIfDue(reclaiming || stocks.books().liveLeases() > 0);
+        leaseClock.tickIfDue(reclaiming || states.books().liveLeases() > 0);
         reviewChanges();
         pipeline.proposeSecured();
         if (pipeline.plansAreSlow()) {
-            term.proposals().flushIfDue(wallMs);
+            context.proposals().flushIfDue(wallMs);
         }
         pipeline.planSome();
         reviewChanges();
         settleLoans();
-        term.proposals().flushIfDue(wallMs);
+        context.proposals().flushIfDue(wallMs);
         pipeline.proofs().sendIfDue();
         long next = Math.min(exchange.sendDue(), Math.min(time.nextDue(), pipeline.nextDue()));
-        return stocks.changed().isEmpty()
-                ? Math.max(time.now(), Math.min(next, term.proposals().nextFlush()))
+        return states.changed().isEmpty()
+                ? Math.max(time.now(), Math.min(next, context.proposals().nextFlush()))
                 : time.now();
     }
 
     /** What {@link Request.Report} answers, but with no proof that this still leads, and with no effect. */
     public CellReport peek() {
-        return backOffice.cellReport();
+        return admin.cellReport();
     }
 
     /** The queries that wait for room, the oldest first. Like {@link #peek}, it has no effect. */
@@ -183,18 +199,18 @@ public final class Leader {
 
     /** Tells every open request to try again. The leader must not be used afterwards. */
     public void resign() {
-        term.proposals().abandon();
-        frontDesk.resign();
+        context.proposals().abandon();
+        queries.resign();
         promises.resign();
     }
 
     /** A review may drop a booking, and so change further stocks. */
     private void reviewChanges() {
-        while (!stocks.changed().isEmpty()) {
-            for (ResourceState stock : stocks.takeChanged()) {
-                exchange.recount(stock);
-                pipeline.review(stock);
-                unsettled.set(stock.index);
+        while (!states.changed().isEmpty()) {
+            for (ResourceState state : states.takeChanged()) {
+                exchange.recount(state);
+                pipeline.review(state);
+                unsettled.set(state.index);
             }
         }
     }
@@ -205,7 +221,7 @@ public final class Leader {
             return;
         }
         for (int resource = unsettled.nextSetBit(0); resource >= 0; resource = unsettled.nextSetBit(resource + 1)) {
-            exchange.settle(stocks.get(resource));
+            exchange.settle(states.get(resource));
         }
         unsettled.clear();
     }
@@ -214,8 +230,8 @@ public final class Leader {
         pipeline.sweep(SWEEP_PERIOD);
         promises.sweep();
         reclaiming = exchange.sweep();
-        term.pricing().advance(stocks, time.nowS());
-        notebook.writeIfDue();
+        context.pricing().advance(states, time.nowS());
+        priceCheckpoint.writeIfDue();
         time.at(time.now() + SWEEP_PERIOD, this::sweep);
     }
 }

@@ -14,7 +14,7 @@ public interface Outbox {
     void propose(Batch batch);
 
     /** To that cell's leader. */
-    void sendToCell(int cell, Message.Gossip news);
+    void sendToCell(int cell, Message.Gossip gossip);
 
     /** To an agent of that site. */
     void sendToSite(String site, Message.Probe probe);

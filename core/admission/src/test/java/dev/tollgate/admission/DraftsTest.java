@@ -2,6 +2,11 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.scheduling.Attempt;
+import dev.tollgate.admission.scheduling.Drafts;
+import dev.tollgate.admission.scheduling.Intake;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
@@ -27,16 +32,17 @@ class DraftsTest implements Outbox {
             List.of());
 
     private final Ledger ledger = new Ledger(Snapshot.founding(ClusterConfig.found(TOPOLOGY), 0), new MemoryHistory());
-    private final LeaderContext term =
+    private final LeaderContext context =
             LeaderContext.open(ledger.apply(Batch.opening(1, 0)), "leader", Policies.named(Policies.DEFAULT), this, 0);
-    private final ResourceState ams = term.stocks().get(term.stocks().estate().resourceIndex("ams"));
-    private final Drafts drafts = new Drafts(term);
+    private final ResourceState ams =
+            context.states().get(context.states().estate().resourceIndex("ams"));
+    private final Drafts drafts = new Drafts(context);
 
     @Override
     public void propose(Batch batch) {}
 
     @Override
-    public void sendToCell(int cell, Message.Gossip news) {}
+    public void sendToCell(int cell, Message.Gossip gossip) {}
 
     @Override
     public void sendToSite(String site, Message.Probe probe) {}
@@ -61,7 +67,7 @@ class DraftsTest implements Outbox {
         List<Attempt> due = queue(203, 1);
         drafts.make(due, Intake.TURN);
         for (int place = 0; place < due.size(); place++) {
-            Verdict alone = term.pricing().newPlanner().plan(due.get(place).query, 1, term.stocks());
+            Verdict alone = context.pricing().newPlanner().plan(due.get(place).query, 1, context.states());
             assertThat(drafts.standing(place).verdict()).isEqualTo(alone);
         }
     }
@@ -78,7 +84,7 @@ class DraftsTest implements Outbox {
     @Test
     void nearTheTopItFallsSoonerAndAlwaysIfItNoLongerFits() {
         ams.reserved = ams.capacity() - 8000;
-        term.stocks().get(term.stocks().estate().resourceIndex("fra")).reachable = false;
+        context.states().get(context.states().estate().resourceIndex("fra")).reachable = false;
         drafts.make(queue(50, 1), Intake.TURN);
         ams.earmarked = 2000;
         assertThat(drafts.standing(1).claims().size()).isPositive();

@@ -44,7 +44,7 @@ class LateInputsTest implements Outbox {
     }
 
     @Override
-    public void sendToCell(int cell, Message.Gossip news) {}
+    public void sendToCell(int cell, Message.Gossip gossip) {}
 
     @Override
     public void sendToSite(String site, Message.Probe probe) {
@@ -217,19 +217,19 @@ class LateInputsTest implements Outbox {
         hear(0, 0, 0, null, List.of(), used);
     }
 
-    private void hear(int cell, long lent, long returned, ClusterConfig charter, List<Integer> fenced) {
-        hear(cell, lent, returned, charter, fenced, 0);
+    private void hear(int cell, long lent, long returned, ClusterConfig config, List<Integer> fenced) {
+        hear(cell, lent, returned, config, fenced, 0);
     }
 
     /** The sender lets this cell keep all that it has lent, once the cell uses it. */
-    private void hear(int cell, long lent, long returned, ClusterConfig charter, List<Integer> fenced, long used) {
+    private void hear(int cell, long lent, long returned, ClusterConfig config, List<Integer> fenced, long used) {
         TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of());
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
         Message.Offer offer =
                 new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, 60, null, null, grant);
         Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], 0);
-        long version = charter == null ? 1 : charter.version();
+        long version = config == null ? 1 : config.version();
         leader.receive(
-                new Message.Gossip(cell, 1, ++now, version, charter, fenced, offer, demand, new double[0], null), now);
+                new Message.Gossip(cell, 1, ++now, version, config, fenced, offer, demand, new double[0], null), now);
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.state.Proposals;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
@@ -48,7 +49,7 @@ class LeaderTest implements Outbox {
     }
 
     @Override
-    public void sendToCell(int cell, Message.Gossip news) {
+    public void sendToCell(int cell, Message.Gossip gossip) {
         throw new AssertionError("there is no other cell");
     }
 

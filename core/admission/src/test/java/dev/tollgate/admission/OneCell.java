@@ -1,5 +1,7 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.admission.liveness.Agent;
+import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
@@ -103,7 +105,7 @@ final class OneCell implements Outbox, Agent.Network {
     }
 
     @Override
-    public void sendToCell(int cell, Message.Gossip news) {
+    public void sendToCell(int cell, Message.Gossip gossip) {
         throw new AssertionError("there is no other cell");
     }
 

@@ -9,6 +9,8 @@ import static dev.tollgate.model.Reasons.UNREACHABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.admission.liveness.ProofOfLife;
+import dev.tollgate.admission.scheduling.TimeoutPolicy;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;

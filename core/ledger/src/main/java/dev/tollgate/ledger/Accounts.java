@@ -166,12 +166,12 @@ final class Accounts {
         return DONE;
     }
 
-    Outcome amend(ClusterConfig charter, long clockMs) {
-        if (charter.version() <= estate.charter().version()) {
+    Outcome amend(ClusterConfig config, long clockMs) {
+        if (config.version() <= estate.charter().version()) {
             return new Outcome.Refused("a later topology is already in force");
         }
         Estate before = estate;
-        estate = new Estate(charter);
+        estate = new Estate(config);
         custody = custody.amended(before, estate, cell, clockMs);
         fencedAtMs = Arrays.copyOf(fencedAtMs, estate.cellCount());
         Arrays.fill(fencedAtMs, before.cellCount(), estate.cellCount(), LedgerView.NOT_FENCED);

@@ -90,20 +90,20 @@ public final class Ledger {
 
     /** Later batches do not change it. */
     public Snapshot snapshot() {
-        LedgerView books = books();
+        LedgerView view = books();
         return new Snapshot(
-                books.estate().charter(),
-                books.cell(),
+                view.estate().charter(),
+                view.cell(),
                 epoch,
                 batchSeq,
-                books.tally(),
-                books.clockMs(),
-                books.loans().counters(),
+                view.tally(),
+                view.clockMs(),
+                view.loans().counters(),
                 accounts.capacityInForce(),
-                books.fencedAtMs(),
+                view.fencedAtMs(),
                 leases.stored(),
                 progress,
-                books.custody(),
+                view.custody(),
                 spending.stored());
     }
 

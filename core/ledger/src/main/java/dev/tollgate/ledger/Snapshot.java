@@ -49,8 +49,8 @@ public record Snapshot(
     }
 
     /** The ledger of a cell that has applied nothing. */
-    public static Snapshot founding(ClusterConfig charter, int cell) {
-        Estate estate = new Estate(charter);
+    public static Snapshot founding(ClusterConfig config, int cell) {
+        Estate estate = new Estate(config);
         long[] fencedAtMs = new long[estate.cellCount()];
         Arrays.fill(fencedAtMs, LedgerView.NOT_FENCED);
         Custody custody = Custody.founding(estate, cell);
@@ -59,7 +59,7 @@ public record Snapshot(
                         custody.withheld(index) > 0 ? 0 : estate.resource(index).capacity())
                 .toArray();
         return new Snapshot(
-                charter,
+                config,
                 cell,
                 -1,
                 0,

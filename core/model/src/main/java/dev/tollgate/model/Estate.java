@@ -22,7 +22,7 @@ public final class Estate {
 
     private static final Pattern CELL_NUMBER = Pattern.compile("0|[1-9][0-9]{0,3}");
 
-    private final ClusterConfig charter;
+    private final ClusterConfig config;
     private final Ownership ownership;
     private final Map<String, Integer> siteIndexes;
     private final Map<String, Integer> cellIndexes;
@@ -34,12 +34,12 @@ public final class Estate {
     /** By the sites at the two ends. The diagonal holds the sites' compute. */
     private final int[][] resourceBetween;
 
-    public Estate(ClusterConfig charter) {
-        this.charter = charter;
-        ownership = charter.owners();
+    public Estate(ClusterConfig config) {
+        this.config = config;
+        ownership = config.owners();
         siteIndexes = indexes(topology().sites().stream().map(Site::name).toList());
         cellIndexes = indexes(cells().stream().map(Cell::name).toList());
-        resourceIndexes = indexes(charter.resources());
+        resourceIndexes = indexes(config.resources());
         topology().tenants().forEach(limit -> limits.put(limit.name(), limit));
         cellOfSite = new int[siteCount()];
         for (int cell = 0; cell < cellCount(); cell++) {
@@ -47,10 +47,10 @@ public final class Estate {
                 cellOfSite[siteIndex(site)] = cell;
             }
         }
-        resources = new Resource[charter.resources().size()];
+        resources = new Resource[config.resources().size()];
         resourceBetween = new int[siteCount()][siteCount()];
         Arrays.stream(resourceBetween).forEach(row -> Arrays.fill(row, NONE));
-        charter.resources().forEach(this::defineAsRemoved);
+        config.resources().forEach(this::defineAsRemoved);
         defineCurrentResources();
         moves().forEach(this::defineAsClosed);
     }
@@ -61,20 +61,20 @@ public final class Estate {
     }
 
     public ClusterConfig charter() {
-        return charter;
+        return config;
     }
 
     /** Whether what that {@link FeatureLevel} added may be written and sent. Once true, it stays so. */
     public boolean hasLevel(int featureLevel) {
-        return charter.featureLevel() >= featureLevel;
+        return config.featureLevel() >= featureLevel;
     }
 
     public Topology topology() {
-        return charter.topology();
+        return config.topology();
     }
 
     public List<Cell> cells() {
-        return charter.cells();
+        return config.cells();
     }
 
     public int cellCount() {
@@ -166,7 +166,7 @@ public final class Estate {
 
     /** The index under which a resource is open now, which is its own unless it has moved. */
     public int successor(int resource) {
-        return resourceIndex(charter.resources().get(resource));
+        return resourceIndex(config.resources().get(resource));
     }
 
     /** Whether it is a quota that the topology no longer has. */

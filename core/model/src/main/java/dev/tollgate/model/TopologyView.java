@@ -19,16 +19,16 @@ public record TopologyView(
         int featureLevel,
         @Nullable Ownership ownership) {
 
-    public static TopologyView of(ClusterConfig charter, boolean latest, List<String> fencedCells) {
+    public static TopologyView of(ClusterConfig config, boolean latest, List<String> fencedCells) {
         return new TopologyView(
-                charter.version(),
+                config.version(),
                 latest,
-                charter.topology(),
-                charter.cells(),
-                charter.resources(),
+                config.topology(),
+                config.cells(),
+                config.resources(),
                 fencedCells,
-                charter.featureLevel(),
-                charter.ownership());
+                config.featureLevel(),
+                config.ownership());
     }
 
     public ClusterConfig charter() {

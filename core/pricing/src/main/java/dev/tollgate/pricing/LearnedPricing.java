@@ -31,7 +31,7 @@ public final class LearnedPricing implements Pricing, Tariff {
     private final Levels levels;
     private final UsualValue usualValue;
     private final RunTimes runTimes;
-    private final Peers peers;
+    private final PeerPressures peers;
     private Estate estate;
     private double steppedAtS = Double.NEGATIVE_INFINITY;
 
@@ -42,7 +42,7 @@ public final class LearnedPricing implements Pricing, Tariff {
         levels.amend(estate);
         usualValue = new UsualValue(tuning);
         runTimes = new RunTimes(tuning);
-        peers = new Peers();
+        peers = new PeerPressures();
     }
 
     public static Policy policy() {

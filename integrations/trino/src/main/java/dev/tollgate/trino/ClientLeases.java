@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Leases through the Java client. */
-final class ClientLeases implements Leases {
+final class ClientLeases implements RouterLeases {
     private static final Duration CAPACITIES_AGE = Duration.ofMinutes(1);
     private static final Logger LOG = LoggerFactory.getLogger(ClientLeases.class);
 

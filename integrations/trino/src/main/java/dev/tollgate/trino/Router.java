@@ -61,7 +61,7 @@ final class Router {
 
     private final RouterConfig config;
     private final Supplier<Catalog> catalog;
-    private final Leases leases;
+    private final RouterLeases leases;
     private final Learner learner;
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
@@ -69,7 +69,7 @@ final class Router {
     Router(
             RouterConfig config,
             Supplier<Catalog> catalog,
-            Leases leases,
+            RouterLeases leases,
             Sizes sizes,
             StartGate gate,
             Map<String, SiteWatch> watches) {
@@ -121,7 +121,7 @@ final class Router {
                 .filter(site -> watch(site).usable())
                 .toList();
         if (sites.isEmpty()) {
-            throw new Refusal(
+            throw new RoutingRefusal(
                     complaints().isEmpty()
                             ? "No Trino cluster answers the router. Try again later."
                             : complaints().strip());
@@ -131,12 +131,13 @@ final class Router {
         }
         if (headers.apply(TRACE_TOKEN) != null) {
             // The gateway would send both if they differ in case, and Trino would keep the client's.
-            throw new Refusal("The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
+            throw new RoutingRefusal(
+                    "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
         String id = "trino-" + UUID.randomUUID();
         Statement statement = Statement.of(request);
         List<String> able = statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites;
-        Query query = new Demand(config, catalog.get(), learner).query(id, statement, able);
+        Query query = new StatementDemand(config, catalog.get(), learner).query(id, statement, able);
         String site = config.site();
         return (site == null ? CompletableFuture.completedFuture("") : leases.idSuffix(site))
                 .thenCompose(suffix -> leases.capacities()
@@ -148,7 +149,8 @@ final class Router {
     private List<String> transactionSite(List<String> usable) {
         String site = config.clusters().get(0).site();
         if (!usable.contains(site)) {
-            throw new Refusal("Transactions run at " + site + ", whose cluster cannot be used now." + complaints());
+            throw new RoutingRefusal(
+                    "Transactions run at " + site + ", whose cluster cannot be used now." + complaints());
         }
         return List.of(site);
     }
@@ -169,7 +171,7 @@ final class Router {
                 });
     }
 
-    private Route follow(Leases.Held lease, List<String> sites, Capacities capacities, StartGate.Pass pass) {
+    private Route follow(RouterLeases.Held lease, List<String> sites, Capacities capacities, StartGate.Pass pass) {
         Decision decision = lease.decision();
         if (decision instanceof Decision.Rejection no) {
             String absent =
@@ -199,7 +201,7 @@ final class Router {
 
     private static String explain(Throwable fault) {
         Throwable cause = cause(fault);
-        if (cause instanceof Refusal || cause instanceof InvalidInputException) {
+        if (cause instanceof RoutingRefusal || cause instanceof InvalidInputException) {
             return String.valueOf(cause.getMessage());
         }
         if (cause instanceof TollgateException failed) {

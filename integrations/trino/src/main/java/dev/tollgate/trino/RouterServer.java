@@ -75,7 +75,8 @@ public final class RouterServer implements AutoCloseable {
         vertx.close().await();
     }
 
-    private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, Leases leases) throws IOException {
+    private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, RouterLeases leases)
+            throws IOException {
         Duration startTimeout = Duration.ofMillis((long) (config.startTimeoutS() * 1000));
         Map<String, SiteWatch> watches = new HashMap<>();
         StartGate gate = new StartGate(watches.keySet(), System::nanoTime);

@@ -37,7 +37,7 @@ final class SiteWatch {
         final long sinceNanos;
 
         /** Null while it is being taken over, or if that failed. */
-        Leases.@Nullable Held lease;
+        RouterLeases.@Nullable Held lease;
 
         /** Trino's ID, once the query has been seen. */
         @Nullable
@@ -70,7 +70,7 @@ final class SiteWatch {
     private final String site;
     private final Coordinator coordinator;
     private final Sight sight;
-    private final Leases leases;
+    private final RouterLeases leases;
     private final StartGate gate;
     private final Duration startTimeout;
     private final LongSupplier nanos;
@@ -90,7 +90,7 @@ final class SiteWatch {
     SiteWatch(
             RouterConfig.Cluster cluster,
             Coordinator coordinator,
-            Leases leases,
+            RouterLeases leases,
             StartGate gate,
             Duration startTimeout,
             LongSupplier nanos) {
@@ -120,7 +120,7 @@ final class SiteWatch {
         return sight.blind() ? " " + sight.cure() : "";
     }
 
-    synchronized void expect(Leases.Held lease, StartGate.Pass pass) {
+    synchronized void expect(RouterLeases.Held lease, StartGate.Pass pass) {
         Run run = new Run(nanos.getAsLong());
         run.lease = lease;
         run.pass = pass;
@@ -240,7 +240,7 @@ final class SiteWatch {
         return run;
     }
 
-    private synchronized void resumed(String id, Run run, Leases.@Nullable Held lease) {
+    private synchronized void resumed(String id, Run run, RouterLeases.@Nullable Held lease) {
         boolean wanted = run.equals(runs.get(id));
         if (lease != null && wanted && site.equals(siteOf(lease.decision()))) {
             run.lease = lease;

@@ -127,7 +127,7 @@ final class StartGate {
     }
 
     private static void refuse(Pass pass) {
-        pass.granted.completeExceptionally(new Refusal(
+        pass.granted.completeExceptionally(new RoutingRefusal(
                 "Too many statements were posted and not started. Try again, and tell the platform team if it lasts."));
     }
 }

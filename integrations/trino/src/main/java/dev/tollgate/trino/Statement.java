@@ -39,20 +39,20 @@ record Statement(
     static Statement of(JsonNode request) {
         JsonNode parsed = request.path("trinoQueryProperties");
         if (!parsed.isObject()) {
-            throw new Refusal(
+            throw new RoutingRefusal(
                     "The gateway sent no tables. Its operator must set requestAnalyzerConfig.analyzeRequest.");
         }
         if (parsed.hasNonNull("errorMessage")) {
-            throw new Refusal("The gateway cannot read the SQL: "
+            throw new RoutingRefusal("The gateway cannot read the SQL: "
                     + parsed.get("errorMessage").asText());
         }
         // The gateway reports success for what it did not try to parse.
         String type = parsed.path("queryType").asText();
         if (type.isEmpty()) {
-            throw new Refusal("The gateway did not read the SQL. It may be empty, too long, or not UTF-8.");
+            throw new RoutingRefusal("The gateway did not read the SQL. It may be empty, too long, or not UTF-8.");
         }
         if (type.startsWith("Execute")) {
-            throw new Refusal("The gateway cannot find the prepared statement. Prepare it again.");
+            throw new RoutingRefusal("The gateway cannot find the prepared statement. Prepare it again.");
         }
         List<String> tables = new ArrayList<>();
         parsed.path("tables").forEach(table -> tables.add(table.asText()));

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Admits every query at the first site that it allows, unless it is told otherwise. */
-final class FakeLeases implements Leases {
+final class FakeLeases implements RouterLeases {
     /** As when the site's own cell is lost. */
     String cellSuffix = "";
 

@@ -4,7 +4,7 @@ import dev.tollgate.relay.hop.Body;
 import dev.tollgate.relay.hop.Content;
 import dev.tollgate.relay.hop.Origin;
 import dev.tollgate.relay.hop.Read;
-import dev.tollgate.relay.hop.Refusal;
+import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.ExposedFolder;
 import io.netty.handler.codec.DateFormatter;
 import io.vertx.core.Future;
@@ -44,7 +44,7 @@ final class ExposedFiles implements Origin {
                 .filter(exposed -> names.length == 3 && exposed.name().equals(names[1]))
                 .findFirst()
                 .orElseThrow(
-                        () -> new Refusal(404, site + " exposes no such folder. Name one, and then a file in it."));
+                        () -> new ReadRefusal(404, site + " exposes no such folder. Name one, and then a file in it."));
         requireAllowed(folder, read);
         try {
             Path root = Path.of(folder.path()).toRealPath();
@@ -55,7 +55,8 @@ final class ExposedFiles implements Origin {
         } catch (FileSystemException | InvalidPathException missing) {
             // What lies outside the folder must look the same, whether it exists or not.
         }
-        throw new Refusal(404, "The folder " + folder.name() + " at " + site + " has no such file, or cannot be read.");
+        throw new ReadRefusal(
+                404, "The folder " + folder.name() + " at " + site + " has no such file, or cannot be read.");
     }
 
     /** A query states its own residency, so the folder's must be checked where the data lies. */
@@ -63,11 +64,11 @@ final class ExposedFiles implements Origin {
         List<String> tenants = folder.tenants();
         if (tenants != null
                 && tenants.stream().noneMatch(tenant -> read.route().flow().startsWith(tenant + ":"))) {
-            throw new Refusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
+            throw new ReadRefusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
         }
         List<String> allowed = folder.allowedSites();
         if (allowed != null && !allowed.containsAll(read.route().sites())) {
-            throw new Refusal(
+            throw new ReadRefusal(
                     403,
                     "The folder " + folder.name() + " must stay within " + allowed + ", and the route is "
                             + read.route().sites() + ". Give the input those allowed_sites.");
@@ -78,7 +79,7 @@ final class ExposedFiles implements Origin {
         try {
             return new URI("file://" + path).getPath();
         } catch (URISyntaxException fault) {
-            throw new Refusal(400, "The file's name must be percent-encoded: " + fault.getReason() + ".");
+            throw new ReadRefusal(400, "The file's name must be percent-encoded: " + fault.getReason() + ".");
         }
     }
 

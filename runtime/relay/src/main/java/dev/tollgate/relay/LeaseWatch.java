@@ -4,7 +4,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
-import dev.tollgate.relay.hop.Refusal;
+import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Future;
 import java.util.HashSet;
@@ -54,10 +54,10 @@ final class LeaseWatch {
     private synchronized Permit hear(QueryRecord record, long sentMs) {
         Lease lease = record.lease();
         if (!(record.decision() instanceof Decision.Admission admission) || lease == null) {
-            throw new Refusal(409, record.id() + " was rejected.");
+            throw new ReadRefusal(409, record.id() + " was rejected.");
         }
         if (!record.mayRun()) {
-            throw new Refusal(
+            throw new ReadRefusal(
                     409,
                     "The lease of " + record.id() + " is "
                             + lease.state().name().toLowerCase(Locale.ROOT) + ".");
@@ -69,11 +69,12 @@ final class LeaseWatch {
 
     /** A cluster that does not answer takes nothing from the time that it has promised. */
     private synchronized Future<Permit> fail(Throwable fault) {
-        if (fault instanceof Refusal) {
+        if (fault instanceof ReadRefusal) {
             heldUntilMs = Long.MIN_VALUE;
             return Future.failedFuture(fault);
         }
-        return Future.failedFuture(new Refusal(503, "The cluster does not confirm the lease: " + fault.getMessage()));
+        return Future.failedFuture(
+                new ReadRefusal(503, "The cluster does not confirm the lease: " + fault.getMessage()));
     }
 
     synchronized void opened(Runnable stop) {

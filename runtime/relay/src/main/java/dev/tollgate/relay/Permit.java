@@ -2,8 +2,8 @@ package dev.tollgate.relay;
 
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
-import dev.tollgate.relay.hop.Refusal;
-import dev.tollgate.relay.hop.Route;
+import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.relay.hop.ReadRoute;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +65,7 @@ final class Permit {
                 .min(Comparator.<Map.Entry<Choice, Double>>comparingDouble(one ->
                         (dealtTo(one.getKey()).opening + 1.0) * (dealtTo(one.getKey()).bytes + 1.0) / one.getValue()))
                 .map(Map.Entry::getKey)
-                .orElseThrow(() -> new Refusal(
+                .orElseThrow(() -> new ReadRefusal(
                         403,
                         "The placement of " + id + " brings no such " + (output ? "output of input " : "input ") + input
                                 + " to " + site + ". Read it at a site that the placement names."));
@@ -82,19 +82,19 @@ final class Permit {
         return dealt.computeIfAbsent(choice, absent -> new Dealt());
     }
 
-    Route route(Choice choice) {
+    ReadRoute route(Choice choice) {
         List<String> sites = choice.sites;
-        List<Route.Stop> stops = new ArrayList<>();
+        List<ReadRoute.Stop> stops = new ArrayList<>();
         for (int stop = 0; stop + 1 < sites.size(); stop++) {
             String link = Resource.linkName(sites.get(stop), sites.get(stop + 1));
             long kbps = placement.reserved().kbps().getOrDefault(link, 0L);
             if (kbps == 0) {
-                throw new Refusal(403, id + " has reserved nothing on " + link + ". Give the input its gb.");
+                throw new ReadRefusal(403, id + " has reserved nothing on " + link + ". Give the input its gb.");
             }
-            stops.add(new Route.Stop(sites.get(stop), null, kbps * BYTES_PER_KBIT / scale));
+            stops.add(new ReadRoute.Stop(sites.get(stop), null, kbps * BYTES_PER_KBIT / scale));
         }
-        stops.add(new Route.Stop(site, null, 0));
-        return Route.of(id, stops);
+        stops.add(new ReadRoute.Stop(site, null, 0));
+        return ReadRoute.of(id, stops);
     }
 
     synchronized void count(Choice choice, long bytes) {

@@ -7,7 +7,7 @@ import dev.tollgate.relay.hop.Body;
 import dev.tollgate.relay.hop.Content;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Read;
-import dev.tollgate.relay.hop.Refusal;
+import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -31,10 +31,10 @@ final class ReadEndpoints {
             QUERY + "/(?:inputs/(?<input>\\d{1,6})|outputs/(?<output>\\d{1,6})/(?<site>[^/]+))/files(?<path>/.*)");
 
     private final Vertx vertx;
-    private final Leases leases;
+    private final LeaseWatches leases;
     private final Forwarder forwarder;
 
-    ReadEndpoints(Vertx vertx, Leases leases, Forwarder forwarder) {
+    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder) {
         this.vertx = vertx;
         this.leases = leases;
         this.forwarder = forwarder;
@@ -43,8 +43,8 @@ final class ReadEndpoints {
     void serve(HttpServerRequest request) {
         try {
             route(request, Objects.requireNonNullElse(request.path(), ""));
-        } catch (Refusal refusal) {
-            Refusal.send(refusal, request.response());
+        } catch (ReadRefusal refusal) {
+            ReadRefusal.send(refusal, request.response());
         }
     }
 
@@ -54,17 +54,17 @@ final class ReadEndpoints {
         Matcher traffic = TRAFFIC.matcher(path);
         if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
             request.response().putHeader("Allow", "GET, HEAD");
-            throw new Refusal(405, "A relay only reads. Use GET or HEAD.");
+            throw new ReadRefusal(405, "A relay only reads. Use GET or HEAD.");
         } else if (file.matches()) {
             read(request, file);
         } else if (traffic.matches()) {
             leases.linkBytes(id(traffic), authorization(request))
                     .onSuccess(bytes -> reply(request, Map.of("link_bytes", bytes)))
-                    .onFailure(fault -> Refusal.send(fault, request.response()));
+                    .onFailure(fault -> ReadRefusal.send(fault, request.response()));
         } else if (path.equals("/health") || path.equals("/live")) {
             reply(request, Map.of("status", "ok"));
         } else {
-            throw new Refusal(404, "Read a file as /v1/queries/ID/inputs/INDEX/files/FOLDER/FILE.");
+            throw new ReadRefusal(404, "Read a file as /v1/queries/ID/inputs/INDEX/files/FOLDER/FILE.");
         }
     }
 
@@ -125,7 +125,7 @@ final class ReadEndpoints {
             QueryId.check(id);
             return id;
         } catch (IllegalArgumentException | InvalidInputException fault) {
-            throw new Refusal(400, "The query's ID is not valid: " + fault.getMessage());
+            throw new ReadRefusal(400, "The query's ID is not valid: " + fault.getMessage());
         }
     }
 

@@ -3,7 +3,7 @@ package dev.tollgate.relay;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.QueryRecord;
-import dev.tollgate.relay.hop.Refusal;
+import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Tls;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -32,12 +32,12 @@ final class Records {
         client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTIONS));
     }
 
-    /** Fails with a {@link Refusal} if the cluster gives no record, and with anything else if it gives no answer. */
+    /** Fails with a {@link ReadRefusal} if the cluster gives no record, and with anything else if it gives no answer. */
     Future<QueryRecord> get(String id, String authorization) {
         Future<QueryRecord> record = ask(urls.get(0), id, authorization);
         for (String url : urls.subList(1, urls.size())) {
             record = record.recover(
-                    fault -> fault instanceof Refusal ? Future.failedFuture(fault) : ask(url, id, authorization));
+                    fault -> fault instanceof ReadRefusal ? Future.failedFuture(fault) : ask(url, id, authorization));
         }
         return record;
     }
@@ -58,10 +58,10 @@ final class Records {
             return Json.parseReply(body.getBytes(), QueryRecord.class);
         }
         if (status == 202) {
-            throw new Refusal(409, id + " has not been admitted yet.");
+            throw new ReadRefusal(409, id + " has not been admitted yet.");
         }
         String detail =
                 Json.parseReply(body.getBytes(), JsonNode.class).path("detail").asText();
-        throw status == 429 || status >= 500 ? new IllegalStateException(detail) : new Refusal(status, detail);
+        throw status == 429 || status >= 500 ? new IllegalStateException(detail) : new ReadRefusal(status, detail);
     }
 }

@@ -65,8 +65,9 @@ public final class Relay implements AutoCloseable {
         ExposedFiles files =
                 new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
         Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, LIMITS);
-        Leases leases = new Leases(new Records(vertx, tls, settings.urls()), config.site(), settings.scale());
-        loops.next().runOnContext(now -> vertx.setPeriodic(Leases.STEP_MS, timer -> leases.step()));
+        LeaseWatches leases =
+                new LeaseWatches(new Records(vertx, tls, settings.urls()), config.site(), settings.scale());
+        loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
         loops.listenForClients(bulk, () -> forwarder.listen(bulk));

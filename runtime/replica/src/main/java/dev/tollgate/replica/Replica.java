@@ -16,7 +16,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Members;
-import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Position;
@@ -46,7 +46,7 @@ public final class Replica implements AutoCloseable {
 
     /** How a leader reaches the rest of the cluster. No call may block. */
     public interface Network {
-        void sendToCell(int cell, Message.Gossip news);
+        void sendToCell(int cell, Message.Gossip gossip);
 
         void sendToSite(String site, Message.Probe probe);
     }
@@ -64,10 +64,10 @@ public final class Replica implements AutoCloseable {
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
     public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
-        return start(config, ticket, policy, network, Tuning.DEFAULT);
+        return start(config, ticket, policy, network, RaftTuning.DEFAULT);
     }
 
-    static Replica start(NodeConfig config, Path ticket, Policy policy, Network network, Tuning tuning)
+    static Replica start(NodeConfig config, Path ticket, Policy policy, Network network, RaftTuning tuning)
             throws IOException {
         Replica replica = new Replica(config, ticket, policy, network, tuning);
         try {
@@ -81,7 +81,8 @@ public final class Replica implements AutoCloseable {
         return replica;
     }
 
-    private Replica(NodeConfig config, Path ticket, Policy policy, Network network, Tuning tuning) throws IOException {
+    private Replica(NodeConfig config, Path ticket, Policy policy, Network network, RaftTuning tuning)
+            throws IOException {
         int index = cellIndex(config);
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
@@ -137,8 +138,8 @@ public final class Replica implements AutoCloseable {
     }
 
     public void receive(Message message) {
-        if (message instanceof Message.Gossip news) {
-            unrest.heard(news.cell(), Monotonic.millis());
+        if (message instanceof Message.Gossip gossip) {
+            unrest.heard(gossip.cell(), Monotonic.millis());
         }
         leaderThread.receive(message);
     }
@@ -233,7 +234,8 @@ public final class Replica implements AutoCloseable {
 
     /** Joins the leader to the log and the network. */
     private final class Wiring implements Outbox, Consensus.Listener {
-        private final PlannerPool crew = new PlannerPool(Runtime.getRuntime().availableProcessors());
+        private final PlannerPool planners =
+                new PlannerPool(Runtime.getRuntime().availableProcessors());
         private final Network network;
 
         Wiring(Network network) {
@@ -246,8 +248,8 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-        public void sendToCell(int to, Message.Gossip news) {
-            network.sendToCell(to, news);
+        public void sendToCell(int to, Message.Gossip gossip) {
+            network.sendToCell(to, gossip);
         }
 
         @Override
@@ -267,7 +269,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void sideBySide(int pieces, List<IntConsumer> hands) {
-            crew.share(pieces, hands);
+            planners.share(pieces, hands);
         }
 
         @Override

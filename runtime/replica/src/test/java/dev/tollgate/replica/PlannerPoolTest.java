@@ -30,9 +30,9 @@ class PlannerPoolTest {
     void eachPieceIsDoneOnceByTheReturnAndNoHandIsUsedTwiceAtOnce() {
         List<IntConsumer> hands = Stream.generate(this::hand).limit(3).toList();
         int jobs = 0;
-        for (PlannerPool crew : List.of(new PlannerPool(8), new PlannerPool(1))) {
+        for (PlannerPool planners : List.of(new PlannerPool(8), new PlannerPool(1))) {
             for (int job = 0; job < 2000; job++) {
-                crew.share(runs.length, hands);
+                planners.share(runs.length, hands);
                 assertThat(runs).containsOnly(++jobs);
             }
         }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.model.Decision;
-import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
@@ -68,7 +68,7 @@ class RefillTest {
     @Test
     void aBackupOfADamagedFileFailsAndLeavesNothing() throws IOException {
         try (TestCell cell =
-                new TestCell(root, 3, new Tuning(40_000, 100, Duration.ofHours(1), 16_000), 0).startAll()) {
+                new TestCell(root, 3, new RaftTuning(40_000, 100, Duration.ofHours(1), 16_000), 0).startAll()) {
             cell.admit("q", 200);
             cell.awaitAgreement();
         }

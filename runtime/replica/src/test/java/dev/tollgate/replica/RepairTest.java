@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
-import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;
@@ -75,7 +75,7 @@ class RepairTest {
                 bytes -> Arrays.copyOf(bytes, 5),
                 bytes -> new byte[0]);
         // With checkpoints, so that the last tears leave a log that ends before the checkpoint.
-        Tuning oneSegment = new Tuning(40_000, 1, Duration.ofHours(1), 16 << 20);
+        RaftTuning oneSegment = new RaftTuning(40_000, 1, Duration.ofHours(1), 16 << 20);
         try (TestCell cell = new TestCell(root, 3, oneSegment, 0).startAll()) {
             cell.admit("q", 80);
             int follower = (cell.leader() + 1) % 3;

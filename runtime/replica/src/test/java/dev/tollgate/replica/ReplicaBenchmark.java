@@ -5,7 +5,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
-import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.raft.RaftTuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ public final class ReplicaBenchmark {
 
     /** Queries come at a fixed rate, and each wait counts from when its query was due. Each is completed later. */
     private static void rate(Path root, int perSecond, int seconds, boolean emptyOne) throws IOException {
-        try (TestCell cell = new TestCell(root, 3, Tuning.DEFAULT, TestCell.DIRECT).startAll()) {
+        try (TestCell cell = new TestCell(root, 3, RaftTuning.DEFAULT, TestCell.DIRECT).startAll()) {
             cell.awaitAgreement();
             Replica leader = cell.get(cell.leader());
             Tally tally = new Tally();

@@ -8,7 +8,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
-import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -106,7 +106,7 @@ class ReplicationTest {
 
     @Test
     void aSilentLeaderIsReplacedWithoutWaitingForRatisToLook() throws IOException {
-        Tuning sleepy = new Tuning(32 << 20, 6, Duration.ofHours(1), 16 << 20, Duration.ofDays(1));
+        RaftTuning sleepy = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20, Duration.ofDays(1));
         try (TestCell cell = new TestCell(root, 3, sleepy, 0).startAll()) {
             List<Decision> decisions = cell.admit("a", 10);
             cell.awaitAgreement();
@@ -136,7 +136,7 @@ class ReplicationTest {
 
     @Test
     void thePreferredReplicaGetsTheLeadBack() throws IOException {
-        Tuning shortProbation = new Tuning(32 << 20, 6, Duration.ofSeconds(1), 16 << 20);
+        RaftTuning shortProbation = new RaftTuning(32 << 20, 6, Duration.ofSeconds(1), 16 << 20);
         try (TestCell cell = new TestCell(root, 3, shortProbation, 0).startAll()) {
             cell.awaitAgreement();
             cell.stop(0);

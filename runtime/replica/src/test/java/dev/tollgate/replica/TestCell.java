@@ -8,7 +8,7 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
-import dev.tollgate.replica.raft.Tuning;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.FoundingTicket;
@@ -40,16 +40,16 @@ import org.apache.ratis.util.IOUtils;
 
 /** Real replicas in one process, on real sockets and disks. Replica 0 is the preferred leader. */
 final class TestCell implements AutoCloseable {
-    static final Tuning SMALL = new Tuning(40_000, 1, Duration.ofHours(1), 16_000);
-    static final Tuning PLAIN = new Tuning(32 << 20, 6, Duration.ofHours(1), 16 << 20);
+    static final RaftTuning SMALL = new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000);
+    static final RaftTuning PLAIN = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20);
 
     /** A round trip that leaves out the relays. */
     static final long DIRECT = -2;
 
     private final Path root;
-    private final Tuning tuning;
+    private final RaftTuning tuning;
     private final long delayMs;
-    private ClusterConfig charter;
+    private ClusterConfig config;
     private int listed;
     private final Map<Integer, Path> folders = new HashMap<>();
     private final int[] ports;
@@ -61,11 +61,11 @@ final class TestCell implements AutoCloseable {
     /** What an agent tells each replica that starts. */
     Position witnessed;
 
-    TestCell(Path root, int size, Tuning tuning, long roundTripMs) throws IOException {
+    TestCell(Path root, int size, RaftTuning tuning, long roundTripMs) throws IOException {
         this.root = root;
         this.tuning = tuning;
         delayMs = roundTripMs / 2;
-        charter = Samples.charter(size);
+        config = Samples.charter(size);
         listed = size;
         ports = new int[size];
         relays = new Relay[size][size];
@@ -77,9 +77,9 @@ final class TestCell implements AutoCloseable {
 
     /** Leaves the later replicas out of the founding, and out of every configuration until {@link #listAll}. */
     TestCell foundedWith(int size) {
-        Cell whole = charter.cells().get(0);
-        charter = ClusterConfig.found(
-                charter.topology(),
+        Cell whole = config.cells().get(0);
+        config = ClusterConfig.found(
+                config.topology(),
                 List.of(new Cell(whole.name(), whole.sites(), whole.sites().subList(0, size))));
         listed = size;
         founders.removeIf(replica -> replica >= size);
@@ -147,7 +147,7 @@ final class TestCell implements AutoCloseable {
                 "eu",
                 folder(replica).toString(),
                 new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:" + ports[replica]),
-                charter,
+                config,
                 peers,
                 security.get(replica));
     }

@@ -1,10 +1,10 @@
 package dev.tollgate.server;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.CellReport;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.model.Estate;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -32,7 +32,7 @@ final class CellFigures {
         cell = Labels.of("cell", estate.cells().get(report.cell()).name());
     }
 
-    static CompletableFuture<List<MetricSnapshot>> gather(Cluster cluster, @Nullable LocalReplica replica) {
+    static CompletableFuture<List<MetricSnapshot>> gather(ClusterRouter cluster, @Nullable LocalReplica replica) {
         if (replica == null) {
             return CompletableFuture.completedFuture(List.of());
         }

@@ -114,8 +114,8 @@ public final class DurableReplica implements LocalReplica {
 
     private record Through(Switchboard switchboard) implements Replica.Network {
         @Override
-        public void sendToCell(int cell, Message.Gossip news) {
-            switchboard.sendToCell(cell, news);
+        public void sendToCell(int cell, Message.Gossip gossip) {
+            switchboard.sendToCell(cell, gossip);
         }
 
         @Override

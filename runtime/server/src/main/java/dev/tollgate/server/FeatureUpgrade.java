@@ -4,7 +4,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.NodeConfig;
@@ -20,12 +20,12 @@ final class FeatureUpgrade {
     private static final Logger LOG = LoggerFactory.getLogger(FeatureUpgrade.class);
 
     private final NodeConfig config;
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
     private final Switchboard switchboard;
     private final BooleanSupplier leads;
     private List<String> awaited = List.of();
 
-    FeatureUpgrade(NodeConfig config, Cluster cluster, Switchboard switchboard, BooleanSupplier leads) {
+    FeatureUpgrade(NodeConfig config, ClusterRouter cluster, Switchboard switchboard, BooleanSupplier leads) {
         this.config = config;
         this.cluster = cluster;
         this.switchboard = switchboard;

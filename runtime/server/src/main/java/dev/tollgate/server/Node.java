@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.server.http.Front;
-import dev.tollgate.server.http.Gate;
+import dev.tollgate.server.http.Authenticator;
+import dev.tollgate.server.http.HttpFront;
 import dev.tollgate.server.http.Metrics;
 import dev.tollgate.server.http.WarmUp;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.Address;
@@ -81,11 +81,11 @@ public final class Node implements AutoCloseable {
         NodeConfig config = file.get();
         NodeConfig.Security security = config.security();
         Tls tls = security == null ? null : tls(security);
-        Gate gate = gate(security);
+        Authenticator gate = gate(security);
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
         Switchboard switchboard = new Switchboard(loops, config, tls);
-        Cluster cluster = Cluster.of(switchboard, config);
+        ClusterRouter cluster = ClusterRouter.of(switchboard, config);
         switchboard.start();
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
@@ -109,7 +109,7 @@ public final class Node implements AutoCloseable {
         });
         Metrics metrics = new Metrics(() -> CellFigures.gather(cluster, replica));
         addGauges(metrics, config, switchboard, replica, tls);
-        Front front = new Front(config, cluster, replica, gate, metrics);
+        HttpFront front = new HttpFront(config, cluster, replica, gate, metrics);
         front.listen(loops, Address.parse(config.listen().http()), tls);
         stopSteps.push(() -> {
             LOG.info("{} is stopping", config.name());
@@ -126,7 +126,8 @@ public final class Node implements AutoCloseable {
     }
 
     /** What each worker stands for follows from the site's servers, so an agent with workers keeps its topology fresh. */
-    private static SiteHealth watchWorkers(NodeConfig config, Cluster cluster, EventLoops loops, @Nullable Tls tls) {
+    private static SiteHealth watchWorkers(
+            NodeConfig config, ClusterRouter cluster, EventLoops loops, @Nullable Tls tls) {
         SiteHealth health = new SiteHealth(loops, tls, () -> {
             Estate estate = cluster.estate();
             int site = estate.siteIndex(config.site());
@@ -143,7 +144,7 @@ public final class Node implements AutoCloseable {
 
     private @Nullable LocalReplica takeRole(
             NodeConfig config,
-            Cluster cluster,
+            ClusterRouter cluster,
             Switchboard switchboard,
             ReplicaStarter replicas,
             @Nullable SiteHealth health)
@@ -172,8 +173,8 @@ public final class Node implements AutoCloseable {
         return tls;
     }
 
-    private Gate gate(NodeConfig.@Nullable Security security) throws IOException {
-        Gate gate = new Gate(security != null);
+    private Authenticator gate(NodeConfig.@Nullable Security security) throws IOException {
+        Authenticator gate = new Authenticator(security != null);
         if (security != null) {
             Path file = Path.of(security.tokens());
             keep(new Watched<>(List.of(file), () -> Tokens.read(file))).follow(gate::useTokens);

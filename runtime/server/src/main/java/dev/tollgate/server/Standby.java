@@ -2,7 +2,7 @@ package dev.tollgate.server;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.model.Site;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Switchboard;
 import io.vertx.core.Vertx;
 import java.util.List;
@@ -18,11 +18,11 @@ final class Standby {
     private static final long NO_EPOCH = -1;
 
     private final Vertx vertx;
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
     private final Switchboard switchboard;
     private final Message.Probe probe;
 
-    Standby(Vertx vertx, String node, Cluster cluster, Switchboard switchboard) {
+    Standby(Vertx vertx, String node, ClusterRouter cluster, Switchboard switchboard) {
         this.vertx = vertx;
         this.cluster = cluster;
         this.switchboard = switchboard;

@@ -145,10 +145,10 @@ class RoutingTest {
         ScriptedReplica sender = new ScriptedReplica("us");
         nodes.replica("us", "iad", "us").start(sender, "us");
         second.leader = "second";
-        Message.Gossip news =
+        Message.Gossip gossip =
                 Json.parseReply("{\"@type\": \"News\"}".getBytes(StandardCharsets.UTF_8), Message.Gossip.class);
         for (int sent = 0; sent < 3; sent++) {
-            sender.network.sendToCell(0, news);
+            sender.network.sendToCell(0, gossip);
             assertThat(nextBesidesStandbyEchoes(Duration.ofSeconds(20))).isInstanceOf(Message.Gossip.class);
         }
     }

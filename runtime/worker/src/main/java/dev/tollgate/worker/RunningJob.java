@@ -5,7 +5,7 @@ import static dev.tollgate.worker.Note.Failed.BROKEN;
 import dev.tollgate.relay.hop.Body;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Read;
-import dev.tollgate.relay.hop.Route;
+import dev.tollgate.relay.hop.ReadRoute;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
 import java.util.ArrayList;
@@ -116,10 +116,10 @@ final class RunningJob {
 
     private void receive(Job.Stream stream) {
         double bytesPerS = stream.bytes() / job.durationS();
-        List<Route.Stop> stops = stream.way().stream()
-                .map(place -> new Route.Stop(place.site(), place.name(), bytesPerS))
+        List<ReadRoute.Stop> stops = stream.way().stream()
+                .map(place -> new ReadRoute.Stop(place.site(), place.name(), bytesPerS))
                 .toList();
-        Read read = new Read(Route.of(path(stream), stops), path(stream), null, false);
+        Read read = new Read(ReadRoute.of(path(stream), stops), path(stream), null, false);
         forwarder.fetch(read).onFailure(fault -> fail(BROKEN)).onSuccess(content -> {
             bodies.add(content.body());
             if (over || !content.isData()) {

@@ -4,7 +4,7 @@ import dev.tollgate.relay.hop.Content;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Origin;
 import dev.tollgate.relay.hop.Read;
-import dev.tollgate.relay.hop.Refusal;
+import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Future;
@@ -78,7 +78,7 @@ final class Workshop implements Origin {
         if (Monotonic.millis() < stream.giveUpAtMs) {
             return false;
         }
-        stream.answer.fail(new Refusal(404, "No running job has that stream."));
+        stream.answer.fail(new ReadRefusal(404, "No running job has that stream."));
         return true;
     }
 }

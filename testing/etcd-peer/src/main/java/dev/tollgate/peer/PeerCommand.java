@@ -3,7 +3,7 @@ package dev.tollgate.peer;
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.deploy.Folders;
 import dev.tollgate.peer.rig.PeerCluster;
-import dev.tollgate.peer.rig.Tuning;
+import dev.tollgate.peer.rig.PeerTuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true)
 public final class PeerCommand implements Callable<Integer> {
     @Mixin
-    private final Tuning tuning = new Tuning();
+    private final PeerTuning tuning = new PeerTuning();
 
     @Parameters(arity = "1..*", paramLabel = "COMMAND", description = "It gets --dir DIR as its last arguments.")
     List<String> command = List.of();

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tollgate.admission.Agent;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.audit.Audit;
 import dev.tollgate.audit.AuditReport;
 import dev.tollgate.audit.EventSource;
@@ -22,7 +22,7 @@ import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.peer.decider.Decider;
-import dev.tollgate.peer.decider.Settings;
+import dev.tollgate.peer.decider.DeciderSettings;
 import dev.tollgate.peer.rig.Children;
 import dev.tollgate.peer.rig.EtcdCluster;
 import dev.tollgate.testbed.cluster.Poll;
@@ -69,7 +69,7 @@ class DecidersIT {
         String peers = "127.0.0.1:" + (port + 1);
         EtcdCluster.start(
                 List.of(new EtcdCluster.Member("etcd", etcd, peers, peers)),
-                Settings.transactionOps(BATCH, DECIDERS, 1),
+                DeciderSettings.transactionOps(BATCH, DECIDERS, 1),
                 dir,
                 children);
         IntStream.range(0, DECIDERS).forEach(this::startDecider);
@@ -130,7 +130,7 @@ class DecidersIT {
     }
 
     private void startDecider(int number) {
-        Settings settings = new Settings(etcd, number, DECIDERS, BATCH, 4, 0);
+        DeciderSettings settings = new DeciderSettings(etcd, number, DECIDERS, BATCH, 4, 0);
         deciders.set(number, Decider.start("decider-" + number, CHARTER, settings, (site, probe) -> {
             if (siteAnswers && deciders.get(number) != null) {
                 deciders.get(number)

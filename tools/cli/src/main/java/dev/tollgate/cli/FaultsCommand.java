@@ -3,9 +3,9 @@ package dev.tollgate.cli;
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.testbed.faults.Conditions;
 import dev.tollgate.testbed.faults.Scenario;
+import dev.tollgate.testbed.faults.ScenarioRun;
+import dev.tollgate.testbed.faults.ScenarioVerdict;
 import dev.tollgate.testbed.faults.Scenarios;
-import dev.tollgate.testbed.faults.Trial;
-import dev.tollgate.testbed.faults.Verdict;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,8 +54,8 @@ final class FaultsCommand implements Callable<Integer> {
         for (Scenario scenario : scenarios) {
             System.out.printf("%-14s %s%n", scenario.name(), scenario.summary());
             if (!list) {
-                Verdict verdict =
-                        Trial.run(scenario, conditions, keep, line -> System.out.println("  " + Terminal.safe(line)));
+                ScenarioVerdict verdict = ScenarioRun.run(
+                        scenario, conditions, keep, line -> System.out.println("  " + Terminal.safe(line)));
                 failed |= !verdict.failures().isEmpty();
                 System.out.printf(
                         "%s, seed %d: %d failures, %d targets missed.%n%n",

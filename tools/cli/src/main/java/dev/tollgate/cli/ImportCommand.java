@@ -3,7 +3,7 @@ package dev.tollgate.cli;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.QueryMaker;
 import dev.tollgate.analysis.querylog.Spelling;
-import dev.tollgate.analysis.querylog.Teams;
+import dev.tollgate.analysis.querylog.TeamsFile;
 import dev.tollgate.analysis.querylog.TraceImport;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Estate;
@@ -89,7 +89,7 @@ final class ImportCommand implements Callable<Integer> {
         Spelling spelling = new Spelling(encoding, decimal, dateOrder, zone);
         QueryMaker maker = new QueryMaker(
                 CatalogFile.read(catalog, spelling),
-                teams == null ? Teams.NONE : Teams.read(teams, spelling),
+                teams == null ? TeamsFile.NONE : TeamsFile.read(teams, spelling),
                 resultSite,
                 !split,
                 maxWaitS);

@@ -4,7 +4,7 @@ import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.analysis.bound.Hindsight;
 import dev.tollgate.analysis.report.Comparison;
 import dev.tollgate.analysis.report.Recording;
-import dev.tollgate.analysis.report.Scenario;
+import dev.tollgate.analysis.report.ReportScenario;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
@@ -102,7 +102,7 @@ final class ReplayCommand implements Callable<Integer> {
             ReplayObserver observer = withProgress(file == null ? ReplayObserver.NONE : file);
             ReplaySummary summary = report == null
                     ? Replay.run(estate, trace, options, observer)
-                    : compare(Scenario.of(estate, options), observer, report);
+                    : compare(ReportScenario.of(estate, options), observer, report);
             if (file != null) {
                 file.finish();
             }
@@ -114,8 +114,8 @@ final class ReplayCommand implements Callable<Integer> {
         return 0;
     }
 
-    private ReplaySummary compare(Scenario subject, ReplayObserver observer, Path page) throws IOException {
-        Map<String, Scenario> scenarios = new LinkedHashMap<>(Map.of(policy, subject));
+    private ReplaySummary compare(ReportScenario subject, ReplayObserver observer, Path page) throws IOException {
+        Map<String, ReportScenario> scenarios = new LinkedHashMap<>(Map.of(policy, subject));
         Stream.concat(Stream.of(today), compared.stream())
                 .forEach(name -> scenarios.putIfAbsent(name, subject.withOptions(options(name))));
         Estate estate = Estate.of(subject.topology());

@@ -7,7 +7,7 @@ import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.analysis.report.Comparison;
 import dev.tollgate.analysis.report.Recording;
-import dev.tollgate.analysis.report.Scenario;
+import dev.tollgate.analysis.report.ReportScenario;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
@@ -101,14 +101,14 @@ final class WhatIfCommand implements Callable<Integer> {
                             .filter(Objects::nonNull)
                             .toList());
         }
-        Scenario before = Scenario.of(
+        ReportScenario before = ReportScenario.of(
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
-        Scenario after = edit(before);
+        ReportScenario after = edit(before);
         if (after.equals(before)) {
             throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
         }
-        Map<String, Scenario> both = new LinkedHashMap<>(Map.of("edited", after));
+        Map<String, ReportScenario> both = new LinkedHashMap<>(Map.of("edited", after));
         both.put(AS_IT_IS, before);
         Comparison comparison = new Comparison(Replay.read(trace, Estate.of(before.topology())), Progress::say);
         List<Recording.Run> runs = comparison.record(both, ReplayObserver.NONE);
@@ -125,8 +125,8 @@ final class WhatIfCommand implements Callable<Integer> {
         return 0;
     }
 
-    private Scenario edit(Scenario before) throws IOException {
-        Scenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
+    private ReportScenario edit(ReportScenario before) throws IOException {
+        ReportScenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
         after = editedCatalog == null ? after : withCatalog(after, editedCatalog);
         after = maxWaitS == null ? after : after.withMaxWaitS(maxWaitS);
         for (var site : servers.entrySet()) {
@@ -158,7 +158,7 @@ final class WhatIfCommand implements Callable<Integer> {
         return after;
     }
 
-    private static Scenario withCatalog(Scenario scenario, Path file) throws IOException {
+    private static ReportScenario withCatalog(ReportScenario scenario, Path file) throws IOException {
         Catalog tables = CatalogFile.read(file, Spelling.LEARNED);
         Copying.checkSites(tables, Estate.of(scenario.topology()));
         return scenario.withCatalog(tables);

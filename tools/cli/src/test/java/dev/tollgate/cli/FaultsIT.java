@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.testbed.faults.Conditions;
+import dev.tollgate.testbed.faults.ScenarioRun;
 import dev.tollgate.testbed.faults.Scenarios;
-import dev.tollgate.testbed.faults.Trial;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +16,7 @@ class FaultsIT {
     @Test
     void thePromisesSurviveOneFaultOfEachKindUnderLoad() throws IOException, InterruptedException {
         Conditions twoCells = Conditions.of(Estates.synthetic(6, SEED), SEED, 1200, null, null);
-        assertThat(Trial.run(Scenarios.named("tour"), twoCells, false, System.out::println)
+        assertThat(ScenarioRun.run(Scenarios.named("tour"), twoCells, false, System.out::println)
                         .failures())
                 .isEmpty();
     }

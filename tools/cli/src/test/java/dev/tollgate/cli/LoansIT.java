@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.testbed.faults.Conditions;
+import dev.tollgate.testbed.faults.ScenarioRun;
 import dev.tollgate.testbed.faults.Scenarios;
-import dev.tollgate.testbed.faults.Trial;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +14,7 @@ class LoansIT {
     @Test
     void aNewLeaderDoesNotRefillALoanOfASiteThatHasShrunk() throws IOException, InterruptedException {
         Conditions twoCells = Conditions.of(Estates.synthetic(6, 1), 1, 60, null, null);
-        assertThat(Trial.run(Scenarios.named("lowered"), twoCells, false, System.out::println)
+        assertThat(ScenarioRun.run(Scenarios.named("lowered"), twoCells, false, System.out::println)
                         .failures())
                 .isEmpty();
     }

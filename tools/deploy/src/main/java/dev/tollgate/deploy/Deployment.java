@@ -68,15 +68,15 @@ public record Deployment(
     }
 
     Deployment with(Topology topology, Founding asked, Hosts listed, int wanted, @Nullable Exposure exposed) {
-        ClusterConfig charter = added.amend(latest, topology);
-        ReplicaSites moved = replicaSites.with(asked, charter, added.fencedCells());
-        listed.check(new Estate(charter));
+        ClusterConfig config = added.amend(latest, topology);
+        ReplicaSites moved = replicaSites.with(asked, config, added.fencedCells());
+        listed.check(new Estate(config));
         if (exposed != null) {
-            exposed.check(charter.topology());
+            exposed.check(config.topology());
         }
         return new Deployment(
                 founding,
-                charter,
+                config,
                 added,
                 moved,
                 listed,
@@ -85,7 +85,7 @@ public record Deployment(
                 port,
                 dataDir,
                 Seating.of(
-                        moved.applyTo(charter),
+                        moved.applyTo(config),
                         added,
                         listed,
                         Member.spread(wanted, founding),

@@ -25,7 +25,7 @@ final class Seating {
     }
 
     static List<Seat> of(
-            ClusterConfig charter,
+            ClusterConfig config,
             AddedCells added,
             Hosts hosts,
             IntUnaryOperator workers,
@@ -35,7 +35,7 @@ final class Seating {
         Seating seating = new Seating(hosts, basePort);
         List<Member> members =
                 Member.of(
-                                charter,
+                                config,
                                 site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
                                 workers,
                                 relays)

@@ -2,7 +2,7 @@ package dev.tollgate.replay;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.admission.CellReport;
+import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
@@ -50,7 +50,7 @@ public final class Replay {
     private final Outages outages;
     private final Deque<Fault> faults = new ArrayDeque<>();
     private final ReplayObserver observer;
-    private final Tally tally = new Tally();
+    private final ReplayTally tally = new ReplayTally();
     private final Set<String> ids = new HashSet<>();
     private final Map<String, Submitter> undecided = new HashMap<>();
     private final long samplePeriod;

@@ -28,7 +28,7 @@ final class Submitter {
     private final World world;
     private final Scheduler scheduler;
     private final Outages outages;
-    private final Tally tally;
+    private final ReplayTally tally;
     private final TraceLine line;
     private final Query query;
     private final int home;
@@ -38,7 +38,7 @@ final class Submitter {
     private long promisedUntil;
     private boolean stopped;
 
-    Submitter(World world, Outages outages, Tally tally, TraceLine line) {
+    Submitter(World world, Outages outages, ReplayTally tally, TraceLine line) {
         this.world = world;
         this.outages = outages;
         this.tally = tally;

@@ -14,7 +14,7 @@ final class Basis {
     /** A gain this small, against the prices that it is the difference of, is a rounding error. */
     static final double NOISE = 1e-11;
 
-    private final Market market;
+    private final ResourceCosts market;
     private final Effort effort;
     private final Step step;
     private final Factors factors = new Factors();
@@ -26,7 +26,7 @@ final class Basis {
     /** Differences between prices for one unit that are smaller than this are ignored. */
     private double priceNoise;
 
-    Basis(Market market, Effort effort) {
+    Basis(ResourceCosts market, Effort effort) {
         this.market = market;
         this.effort = effort;
         step = new Step(market, effort);

@@ -18,10 +18,10 @@ final class Blockers {
 
     private record Weighed(Blocker blocker, double weight) {}
 
-    private final Network network;
-    private final Tally tally;
+    private final FlowNetwork network;
+    private final FlowTotals tally;
 
-    Blockers(Network network, Tally tally) {
+    Blockers(FlowNetwork network, FlowTotals tally) {
         this.network = network;
         this.tally = tally;
     }
@@ -30,7 +30,7 @@ final class Blockers {
      * What the nearest miss fills or overflows, then what keeps the query from its place on an idle estate, and then the
      * links that are too full to carry the overflow away.
      */
-    List<Blocker> full(Demand demand, AvailableCapacity room, @Nullable Flow nearest, @Nullable Flow ideal) {
+    List<Blocker> full(FlowDemand demand, AvailableCapacity room, @Nullable Flow nearest, @Nullable Flow ideal) {
         return merged(List.of(filled(room, nearest), filled(room, ideal), fullWaysOut(demand, room, nearest)));
     }
 
@@ -42,7 +42,7 @@ final class Blockers {
     }
 
     /** The unreachable sites and links that the flow touches, and any other unreachable copies of its inputs. */
-    List<Blocker> unreachable(Demand demand, AvailableCapacity room, Flow flow) {
+    List<Blocker> unreachable(FlowDemand demand, AvailableCapacity room, Flow flow) {
         tally.of(flow.parts());
         List<Weighed> touched = new ArrayList<>();
         for (Flow.Part part : flow.parts()) {
@@ -82,7 +82,7 @@ final class Blockers {
         return found;
     }
 
-    private List<Weighed> fullWaysOut(Demand demand, AvailableCapacity room, @Nullable Flow flow) {
+    private List<Weighed> fullWaysOut(FlowDemand demand, AvailableCapacity room, @Nullable Flow flow) {
         List<Flow.Part> parts = flow == null ? List.of() : flow.parts();
         tally.of(parts);
         List<Weighed> found = new ArrayList<>();

@@ -18,7 +18,7 @@ final class Column {
     double rate;
     boolean basic;
 
-    Column(Network network, Demand demand, Commodity commodity, int site, int[] route, int[] resultRoute) {
+    Column(FlowNetwork network, FlowDemand demand, Commodity commodity, int site, int[] route, int[] resultRoute) {
         this.site = site;
         input = commodity.input();
         routeLinks = route.length;
@@ -36,7 +36,7 @@ final class Column {
         }
     }
 
-    private double carry(Network network, int[] links, int offset, double kbps) {
+    private double carry(FlowNetwork network, int[] links, int offset, double kbps) {
         double usdPerGb = 0;
         for (int hop = 0; hop < links.length; hop++) {
             resources[offset + hop] = links[hop];

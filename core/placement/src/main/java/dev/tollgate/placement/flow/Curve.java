@@ -34,7 +34,7 @@ final class Curve {
     double grossRate;
     boolean loaded;
 
-    private final Market market;
+    private final ResourceCosts market;
     private double capacity;
     private double headroom;
     private double demand;
@@ -44,7 +44,7 @@ final class Curve {
     private double[] ends = new double[2];
     private double[] slopes = new double[2];
 
-    Curve(Market market, int resource, boolean affectsRoutes) {
+    Curve(ResourceCosts market, int resource, boolean affectsRoutes) {
         this.market = market;
         this.resource = resource;
         this.affectsRoutes = affectsRoutes;

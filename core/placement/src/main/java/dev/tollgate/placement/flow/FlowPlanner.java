@@ -17,14 +17,14 @@ import java.util.List;
  * estate. A tariff that returns equal costs for both has no threshold. One thread may use it at a time.
  */
 public final class FlowPlanner implements Planner {
-    private final Network network;
+    private final FlowNetwork network;
     private final Tariff tariff;
     private final boolean onlyJoinsMove;
     private final Solver solver;
-    private final Tally tally;
+    private final FlowTotals tally;
     private final Blockers blockers;
     private final Messages messages;
-    private final Refusals refusals;
+    private final RefusalReasons refusals;
 
     public FlowPlanner(Estate estate, Tariff tariff) {
         this(estate, tariff, false);
@@ -33,12 +33,12 @@ public final class FlowPlanner implements Planner {
     private FlowPlanner(Estate estate, Tariff tariff, boolean onlyJoinsMove) {
         this.tariff = tariff;
         this.onlyJoinsMove = onlyJoinsMove;
-        network = new Network(estate);
+        network = new FlowNetwork(estate);
         solver = new Solver(network);
-        tally = new Tally(network);
+        tally = new FlowTotals(network);
         blockers = new Blockers(network, tally);
         messages = new Messages(network);
-        refusals = new Refusals(network, solver, tally, blockers, messages);
+        refusals = new RefusalReasons(network, solver, tally, blockers, messages);
     }
 
     /** A planner that runs each input at one of its copies, unless it is joined with another. */
@@ -53,9 +53,9 @@ public final class FlowPlanner implements Planner {
 
     @Override
     public Verdict plan(Query query, double value, AvailableCapacity room) {
-        Demand demand = new Demand(network, query, onlyJoinsMove, query.maxUsd());
+        FlowDemand demand = new FlowDemand(network, query, onlyJoinsMove, query.maxUsd());
         Costs present = tariff.present(query, room);
-        Outcome outcome = solver.solve(demand, room, present);
+        SolverOutcome outcome = solver.solve(demand, room, present);
         Flow best = outcome.fitting();
         if (best == null || !tally.of(best.parts()).fits(demand, room)) {
             return new Verdict.Refuse(refusals.explain(demand, room, outcome));
@@ -66,14 +66,15 @@ public final class FlowPlanner implements Planner {
                 : weigh(demand, best, room, present, idle, value);
     }
 
-    private Verdict weigh(Demand demand, Flow best, AvailableCapacity room, Costs present, Costs idle, double value) {
+    private Verdict weigh(
+            FlowDemand demand, Flow best, AvailableCapacity room, Costs present, Costs idle, double value) {
         double cost = tally.of(best.parts()).cost(present);
         double idleCost = tally.cost(idle);
         if (cost <= value) {
             // No idle cost could change the verdict, and a second search would double the time.
             return place(demand, best, room, present, Math.max(0, cost - idleCost), value);
         }
-        Flow ideal = solver.solve(demand, Rooms.idle(room), idle).fitting();
+        Flow ideal = solver.solve(demand, FreeCapacities.idle(room), idle).fitting();
         if (ideal == null) {
             ideal = best;
         }
@@ -99,7 +100,7 @@ public final class FlowPlanner implements Planner {
     }
 
     private Verdict place(
-            Demand demand, Flow flow, AvailableCapacity room, Costs present, double excess, double value) {
+            FlowDemand demand, Flow flow, AvailableCapacity room, Costs present, double excess, double value) {
         List<Flow.Part> parts = Slivers.without(flow, demand, room, present, tally);
         return new Verdict.Place(
                 new Decision.Admission(demand.query.id(), Placements.of(network, parts, tally, room), excess, value));

@@ -16,9 +16,9 @@ final class FlowSolver {
     /** A share this small is a rounding error. */
     private static final double TRACE = 1e-11;
 
-    private final Demand demand;
-    private final Market market;
-    private final Router router;
+    private final FlowDemand demand;
+    private final ResourceCosts market;
+    private final FlowRouter router;
     private final Basis basis;
     /** The columns that keep to the present sites. */
     private final List<Column> columns = new ArrayList<>();
@@ -26,7 +26,7 @@ final class FlowSolver {
     private double slack;
     private boolean converged;
 
-    FlowSolver(Demand demand, Market market, Router router, Basis basis) {
+    FlowSolver(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis) {
         this.demand = demand;
         this.market = market;
         this.router = router;
@@ -39,11 +39,11 @@ final class FlowSolver {
         Column[] start = new Column[demand.commodities.length];
         int[] sites = new int[demand.wholeTasks];
         for (int index = 0; index < demand.tasks.length; index++) {
-            Task task = demand.tasks[index];
+            FlowTask task = demand.tasks[index];
             int site = preferred != null && router.canRunAt(task, preferred[index])
                     ? preferred[index]
                     : router.cheapestSite(task, true, POSITIVE_INFINITY);
-            if (site == Router.NOWHERE) {
+            if (site == FlowRouter.NOWHERE) {
                 return null;
             }
             if (task.whole()) {
@@ -141,12 +141,12 @@ final class FlowSolver {
         double saving = 0;
         slack = 0;
         for (int index = 0; index < demand.tasks.length; index++) {
-            Task task = demand.tasks[index];
+            FlowTask task = demand.tasks[index];
             for (Commodity member : task.members()) {
                 double paid = basis.priceOf(member.input());
                 double bound = paid * (1 - 10 * Basis.NOISE);
                 int site = task.whole() ? sites[index] : router.cheapestSite(task, false, bound);
-                double price = site == Router.NOWHERE ? bound : router.priceAt(member, site, bound);
+                double price = site == FlowRouter.NOWHERE ? bound : router.priceAt(member, site, bound);
                 if (price < bound) {
                     columns.add(router.column(demand, member, site));
                     saving += paid - price;

@@ -14,7 +14,7 @@ final class HomePacking {
     private static final int MOST_MOVES = 4000;
     private static final int LONGEST_TABU = 10;
 
-    private final Task[] tasks;
+    private final FlowTask[] tasks;
     /** By task: the sites that hold all its data and may run it. */
     private final int[][] homes;
 
@@ -22,29 +22,29 @@ final class HomePacking {
     /** By site: the millicores put there, less those that are free. */
     private final double[] excess;
 
-    private HomePacking(Network network, Demand demand, AvailableCapacity room) {
+    private HomePacking(FlowNetwork network, FlowDemand demand, AvailableCapacity room) {
         tasks = demand.tasks;
         homes = new int[tasks.length][];
         sites = new int[tasks.length];
         excess = new double[network.sites];
         Arrays.setAll(excess, site -> (double) -room.free(network.compute[site]));
         for (int index = 0; index < tasks.length; index++) {
-            Task task = tasks[index];
+            FlowTask task = tasks[index];
             homes[index] = Arrays.stream(task.members()[0].copies())
                     .filter(site -> task.mayRunAt(site)
                             && network.states[site] == Site.State.ACTIVE
                             && room.reachable(network.compute[site])
                             && Arrays.stream(task.members()).allMatch(member -> holds(member, site)))
                     .toArray();
-            sites[index] = homes[index].length == 0 ? Router.NOWHERE : homes[index][0];
-            if (sites[index] != Router.NOWHERE) {
+            sites[index] = homes[index].length == 0 ? FlowRouter.NOWHERE : homes[index][0];
+            if (sites[index] != FlowRouter.NOWHERE) {
                 excess[sites[index]] += task.millicores();
             }
         }
     }
 
     /** Whether the flow overflows or moves an input that is not joined, and some unsplittable work has a choice of copies. */
-    static boolean mayBeat(Demand demand, Flow flow) {
+    static boolean mayBeat(FlowDemand demand, Flow flow) {
         boolean choice = false;
         for (int index = 0; index < demand.wholeTasks; index++) {
             choice |= demand.tasks[index].members()[0].copies().length > 1;
@@ -58,8 +58,8 @@ final class HomePacking {
         return choice && strays && demand.tasks.length > 1;
     }
 
-    /** A site for each task, which is {@link Router#NOWHERE} for one that has no home. Null if no packing was found. */
-    static int @Nullable [] find(Network network, Demand demand, AvailableCapacity room) {
+    /** A site for each task, which is {@link FlowRouter#NOWHERE} for one that has no home. Null if no packing was found. */
+    static int @Nullable [] find(FlowNetwork network, FlowDemand demand, AvailableCapacity room) {
         return new HomePacking(network, demand, room).search();
     }
 
@@ -73,7 +73,7 @@ final class HomePacking {
             int mover = -1;
             int target = -1;
             for (int task = 0; task < tasks.length; task++) {
-                if (sites[task] == Router.NOWHERE || excess[sites[task]] <= 0) {
+                if (sites[task] == FlowRouter.NOWHERE || excess[sites[task]] <= 0) {
                     continue;
                 }
                 overflows = true;

@@ -12,9 +12,9 @@ final class Messages {
     private static final MathContext UP = new MathContext(3, RoundingMode.CEILING);
     private static final MathContext DOWN = new MathContext(3, RoundingMode.FLOOR);
 
-    private final Network network;
+    private final FlowNetwork network;
 
-    Messages(Network network) {
+    Messages(FlowNetwork network) {
         this.network = network;
     }
 
@@ -43,7 +43,7 @@ final class Messages {
                 + "Ask for fewer cores or a longer duration_s, or let the work use more sites.";
     }
 
-    String noRoute(Demand demand) {
+    String noRoute(FlowDemand demand) {
         for (Commodity commodity : demand.commodities) {
             if (commodity.copies().length == 0) {
                 return "Every copy of inputs[" + commodity.input()

@@ -10,7 +10,7 @@ final class PathTree {
     private static final int UNSEEN = -1;
     private static final int SETTLED = -2;
 
-    private final Market market;
+    private final ResourceCosts market;
     private final Effort effort;
     private final int[][] links;
     private final int[] farEnd;
@@ -33,7 +33,7 @@ final class PathTree {
     private double wholeKbps;
     private long version = -1;
 
-    PathTree(Network network, Market market, Effort effort, boolean outward) {
+    PathTree(FlowNetwork network, ResourceCosts market, Effort effort, boolean outward) {
         this.market = market;
         this.effort = effort;
         this.outward = outward;

@@ -14,7 +14,7 @@ final class Placements {
 
     private Placements() {}
 
-    static Placement of(Network network, List<Flow.Part> flow, Tally tally, AvailableCapacity room) {
+    static Placement of(FlowNetwork network, List<Flow.Part> flow, FlowTotals tally, AvailableCapacity room) {
         List<Placement.Part> parts = new ArrayList<>(flow.size());
         for (Flow.Part part : flow) {
             parts.add(part(network, part.column(), part.share()));
@@ -32,7 +32,7 @@ final class Placements {
         return new Placement(List.copyOf(parts), new Placement.Reserved(millicores.build(), kbps.build()), tally.usd());
     }
 
-    private static Placement.Part part(Network network, Column column, double share) {
+    private static Placement.Part part(FlowNetwork network, Column column, double share) {
         int resultStart = column.routeLinks + 1;
         return new Placement.Part(
                 column.input,

@@ -16,36 +16,36 @@ final class SiteSearch {
 
     private static final long STEPS_FOR_ONE_CHOICE = 50_000;
 
-    private final Demand demand;
-    private final Market market;
-    private final Router router;
+    private final FlowDemand demand;
+    private final ResourceCosts market;
+    private final FlowRouter router;
     private final Basis basis;
     private final Effort effort;
     private final FlowSolver solver;
-    private final Cuts cuts;
+    private final CapacityCuts cuts;
     /** Whether every choice tried so far is proved to overflow. */
     private boolean triedOnesOverflow = true;
 
     private boolean impossible;
 
-    SiteSearch(Demand demand, Market market, Router router, Basis basis, Effort effort) {
+    SiteSearch(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis, Effort effort) {
         this.demand = demand;
         this.market = market;
         this.router = router;
         this.basis = basis;
         this.effort = effort;
         solver = new FlowSolver(demand, market, router, basis);
-        cuts = new Cuts(demand.wholeTasks, effort);
+        cuts = new CapacityCuts(demand.wholeTasks, effort);
     }
 
     /** @param firstSites by task, where to start from, or null to let the prices say */
-    Outcome run(int @Nullable [] firstSites) {
+    SolverOutcome run(int @Nullable [] firstSites) {
         Flow best = solver.first(firstSites);
         if (best == null) {
-            return new Outcome(null, true);
+            return new SolverOutcome(null, true);
         }
         if (best.fits() && demand.wholeTasks == 0) {
-            return new Outcome(best, false);
+            return new SolverOutcome(best, false);
         }
         Flow last = best;
         for (int failures = 0; failures < PATIENCE && solver.converged(); ) {
@@ -66,7 +66,7 @@ final class SiteSearch {
                 failures++;
             }
         }
-        return new Outcome(best, impossible);
+        return new SolverOutcome(best, impossible);
     }
 
     private void learnFrom(Flow flow) {

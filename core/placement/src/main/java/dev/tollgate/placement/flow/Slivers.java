@@ -18,13 +18,13 @@ final class Slivers {
     private static final Comparator<Flow.Part> BY_INPUT_THEN_SMALLEST =
             Comparator.<Flow.Part>comparingInt(part -> part.column().input).thenComparingDouble(Flow.Part::share);
 
-    private final Demand demand;
+    private final FlowDemand demand;
     private final AvailableCapacity room;
     private final Costs costs;
-    private final Tally tally;
+    private final FlowTotals tally;
     private final double leastSaving;
 
-    private Slivers(Demand demand, AvailableCapacity room, Costs costs, Tally tally, double cost) {
+    private Slivers(FlowDemand demand, AvailableCapacity room, Costs costs, FlowTotals tally, double cost) {
         this.demand = demand;
         this.room = room;
         this.costs = costs;
@@ -32,7 +32,8 @@ final class Slivers {
         leastSaving = LEAST_SAVING * cost / demand.commodities.length;
     }
 
-    static List<Flow.Part> without(Flow flow, Demand demand, AvailableCapacity room, Costs costs, Tally tally) {
+    static List<Flow.Part> without(
+            Flow flow, FlowDemand demand, AvailableCapacity room, Costs costs, FlowTotals tally) {
         if (flow.parts().size() == demand.commodities.length) {
             return flow.parts();
         }

@@ -11,23 +11,23 @@ final class Solver {
     /** One unit of overflow costs this many times what a placement is expected to cost at most. */
     private static final double PENALTY_FACTOR = 1e3;
 
-    private final Network network;
+    private final FlowNetwork network;
     private final Effort effort = new Effort();
-    private final Market market;
-    private final Router router;
+    private final ResourceCosts market;
+    private final FlowRouter router;
     private final Basis basis;
 
-    Solver(Network network) {
+    Solver(FlowNetwork network) {
         this.network = network;
-        market = new Market(network);
-        router = new Router(network, market, effort);
+        market = new ResourceCosts(network);
+        router = new FlowRouter(network, market, effort);
         basis = new Basis(market, effort);
     }
 
-    Outcome solve(Demand demand, AvailableCapacity room, Costs costs) {
+    SolverOutcome solve(FlowDemand demand, AvailableCapacity room, Costs costs) {
         double gb = demand.totalKbps * demand.gbPerKbps;
         double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
-        Outcome outcome = search(demand, room, costs, expected, null);
+        SolverOutcome outcome = search(demand, room, costs, expected, null);
         if (outcome.fitting() == null && market.dearestCost() > 10 * expected) {
             // Prices were so high that an overflow may have looked like a bargain.
             return search(demand, room, costs, market.dearestCost(), null);
@@ -39,14 +39,14 @@ final class Solver {
                     ? null
                     : search(demand, room, costs, expected, homes).fitting();
             if (atHome != null && (!nearest.fits() || atHome.cost() < nearest.cost())) {
-                return new Outcome(atHome, false);
+                return new SolverOutcome(atHome, false);
             }
         }
         return outcome;
     }
 
-    private Outcome search(
-            Demand demand, AvailableCapacity room, Costs costs, double expectedCost, int @Nullable [] firstSites) {
+    private SolverOutcome search(
+            FlowDemand demand, AvailableCapacity room, Costs costs, double expectedCost, int @Nullable [] firstSites) {
         effort.allow(STEPS);
         market.open(demand, room, costs, PENALTY_FACTOR * expectedCost);
         router.open(demand);

@@ -9,14 +9,14 @@ final class Step {
     /** A rate this small, against the terms that it is the sum of, is a rounding error. */
     static final double NOISE = 1e-10;
 
-    private final Market market;
+    private final ResourceCosts market;
     private final Effort effort;
     private final List<Column> columns = new ArrayList<>();
     private final List<Curve> curves = new ArrayList<>();
     private @Nullable Column emptied;
     private @Nullable Curve pinned;
 
-    Step(Market market, Effort effort) {
+    Step(ResourceCosts market, Effort effort) {
         this.market = market;
         this.effort = effort;
     }

@@ -84,11 +84,11 @@ public final class Forwarder {
     }
 
     private void serve(HttpServerRequest request) {
-        Route route;
+        ReadRoute route;
         try {
             route = routeOf(request);
-        } catch (Refusal refusal) {
-            Refusal.send(refusal, request.response());
+        } catch (ReadRefusal refusal) {
+            ReadRefusal.send(refusal, request.response());
             return;
         }
         Pacer pacer = pacers.acquire(route);
@@ -104,33 +104,33 @@ public final class Forwarder {
     private Future<Void> send(Supplier<Future<Content>> content, HttpServerRequest request, @Nullable Pacer pacer) {
         if (!freeReads.tryAcquire()) {
             String why = config.get().name() + " serves " + limits.mostReads + " reads already. Try again shortly.";
-            Refusal.send(new Refusal(429, why), request.response());
+            ReadRefusal.send(new ReadRefusal(429, why), request.response());
             return Future.succeededFuture();
         }
         return Pump.send(vertx, Future.succeededFuture().compose(nothing -> content.get()), request, pacer)
                 .onComplete(over -> freeReads.release());
     }
 
-    private Route routeOf(HttpServerRequest request) {
+    private ReadRoute routeOf(HttpServerRequest request) {
         requireOwnName(request);
         try {
-            Route route = Route.decode(Objects.requireNonNullElse(request.getHeader(ROUTE_HEADER), ""));
+            ReadRoute route = ReadRoute.decode(Objects.requireNonNullElse(request.getHeader(ROUTE_HEADER), ""));
             if (route.here().site().equals(config.get().site())
                     && route.here().bytesPerS() > 0
                     && route.at() + 1 < route.stops().size()) {
                 return route;
             }
         } catch (UncheckedIOException | IllegalArgumentException | IndexOutOfBoundsException unreadable) {
-            throw new Refusal(400, "This port serves only other nodes. Call the relay's URL.");
+            throw new ReadRefusal(400, "This port serves only other nodes. Call the relay's URL.");
         }
-        throw new Refusal(421, "The route does not leave " + config.get().site() + ". Check the peers' addresses.");
+        throw new ReadRefusal(421, "The route does not leave " + config.get().site() + ". Check the peers' addresses.");
     }
 
     /** A web page can point its own host name at loopback, where no certificate or token keeps it out. */
     public void requireOwnName(HttpServerRequest request) {
         HostAndPort authority = request.authority();
         if (tls == null && (authority == null || !Address.isLoopback(authority.host()))) {
-            throw new Refusal(403, "Host does not name this machine. Call it as 127.0.0.1 or localhost.");
+            throw new ReadRefusal(403, "Host does not name this machine. Call it as 127.0.0.1 or localhost.");
         }
     }
 
@@ -139,7 +139,7 @@ public final class Forwarder {
         if (read.route().at() == 0) {
             return origin.open(read);
         }
-        Route upstream = read.route().upstream();
+        ReadRoute upstream = read.route().upstream();
         RequestOptions options = new RequestOptions()
                 .setMethod(read.headOnly() ? HttpMethod.HEAD : HttpMethod.GET)
                 .setURI(read.path())
@@ -151,14 +151,14 @@ public final class Forwarder {
                 .compose(address -> client.get()
                         .request(options.setHost(address.socketAddress().host()).setPort(address.port())))
                 .compose(request -> request.send().map(Forwarder::content))
-                .recover(fault -> Future.failedFuture(new Refusal(
+                .recover(fault -> Future.failedFuture(new ReadRefusal(
                         502,
                         config.get().site() + " cannot read from "
                                 + upstream.here().site() + ": " + fault.getMessage())));
     }
 
     /** A route names sites and nodes, and never addresses, so a node dials only its own peers. */
-    private Future<Address> addressOf(Route.Stop stop) {
+    private Future<Address> addressOf(ReadRoute.Stop stop) {
         for (NodeConfig.Peer peer : config.get().peers()) {
             boolean named = stop.node() == null || stop.node().equals(peer.name());
             if (named && peer.site().equals(stop.site()) && peer.bulk() != null) {

@@ -5,6 +5,6 @@ import io.vertx.core.Future;
 /** Where the bytes lie, at the first stop of a route. */
 @FunctionalInterface
 public interface Origin {
-    /** Fails with a {@link Refusal} if it will not serve them. */
+    /** Fails with a {@link ReadRefusal} if it will not serve them. */
     Future<Content> open(Read read);
 }

@@ -22,14 +22,14 @@ final class Pacers {
         return System.nanoTime() / 1e9;
     }
 
-    synchronized Pacer acquire(Route route) {
+    synchronized Pacer acquire(ReadRoute route) {
         Entry entry = entries.computeIfAbsent(
                 key(route), absent -> new Entry(route.here().bytesPerS()));
         entry.readers++;
         return entry.pacer;
     }
 
-    synchronized void release(Route route) {
+    synchronized void release(ReadRoute route) {
         Entry entry = entries.get(key(route));
         if (entry != null) {
             entry.readers--;
@@ -41,7 +41,7 @@ final class Pacers {
         entries.values().removeIf(entry -> entry.readers == 0 && entry.pacer.isFull(nowS));
     }
 
-    private static Key key(Route route) {
+    private static Key key(ReadRoute route) {
         return new Key(route.flow(), route.stops().get(route.at() + 1).site());
     }
 }

@@ -31,7 +31,7 @@ final class Pump {
     static Future<Void> send(Vertx vertx, Future<Content> content, HttpServerRequest request, @Nullable Pacer pacer) {
         return content.transform(opened -> {
             if (opened.failed()) {
-                Refusal.send(opened.cause(), request.response());
+                ReadRefusal.send(opened.cause(), request.response());
                 return Future.succeededFuture();
             }
             Content whole = opened.result();

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param range the Range header
  * @param headOnly whether only the headers are wanted
  */
-public record Read(Route route, String path, @Nullable String range, boolean headOnly) {
-    public static Read of(HttpServerRequest request, Route route, String path) {
+public record Read(ReadRoute route, String path, @Nullable String range, boolean headOnly) {
+    public static Read of(HttpServerRequest request, ReadRoute route, String path) {
         return new Read(
                 route, path, request.getHeader("Range"), request.method().equals(HttpMethod.HEAD));
     }

@@ -13,7 +13,7 @@ final class CheckpointSchedule {
     /** With very many live leases the ledger is large, and saving it must stay a small part of the work. */
     private static final int LOG_BYTES_PER_LEDGER_BYTE = 16;
 
-    private final Tuning tuning;
+    private final RaftTuning tuning;
     private final Deque<Long> savedIndexes = new ArrayDeque<>();
     private long unsavedBytes;
     private long ledgerBytes;
@@ -21,7 +21,7 @@ final class CheckpointSchedule {
     private boolean wanted;
     private boolean savingWanted;
 
-    CheckpointSchedule(Tuning tuning) {
+    CheckpointSchedule(RaftTuning tuning) {
         this.tuning = tuning;
     }
 

@@ -78,7 +78,7 @@ public final class Consensus implements AutoCloseable {
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
     private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(3, Threads.named("raft-watcher"));
     private final @Nullable Tls tls;
-    private final Addresses addresses;
+    private final ReplicaAddresses addresses;
     private final LedgerMachine machine;
     private final CheckpointKeeper keeper;
     private final RaftServer server;
@@ -86,7 +86,12 @@ public final class Consensus implements AutoCloseable {
     private long calls;
 
     public Consensus(
-            NodeConfig config, Members members, DataFolder data, Snapshot founding, Tuning tuning, Listener listener)
+            NodeConfig config,
+            Members members,
+            DataFolder data,
+            Snapshot founding,
+            RaftTuning tuning,
+            Listener listener)
             throws IOException {
         // Otherwise Ratis ends the process when a port is taken, or when any thread at all dies.
         ExitUtils.disableSystemExit();
@@ -94,21 +99,21 @@ public final class Consensus implements AutoCloseable {
         this.listener = listener;
         Checkpoints checkpoints = new Checkpoints(data);
         RaftProperties properties =
-                Settings.of(data, requireNonNull(config.listen().raft()), tuning);
+                RatisSettings.of(data, requireNonNull(config.listen().raft()), tuning);
         Parameters parameters = new Parameters();
         tls = config.security() == null ? null : new Tls(config.security());
         if (tls != null) {
-            Settings.secure(parameters, tls);
+            RatisSettings.secure(parameters, tls);
         }
-        addresses = new Addresses(members.addresses());
+        addresses = new ReplicaAddresses(members.addresses());
         machine = new LedgerMachine(data, founding, tuning, checkpoints, log, listener);
         Refill refill = new Refill(
                 data,
                 checkpoints,
                 () -> participant.members().others(),
-                name -> Settings.dial(addresses.target(name), tls));
+                name -> RatisSettings.dial(addresses.target(name), tls));
         keeper = new CheckpointKeeper(refill, new Scrub(checkpoints, SCRUB_PAUSE_MS), machine, log, listener::failed);
-        Transport.install(new Transport.Parts(addresses, participant, keeper), properties, parameters);
+        RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (services, types) -> services.addService(new CheckpointService(data, checkpoints))

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class LedgerMachine extends BaseStateMachine {
     private final DataFolder data;
     private final Snapshot founding;
-    private final Tuning tuning;
+    private final RaftTuning tuning;
     private final Checkpoints checkpoints;
     private final CheckpointStorage storage = new CheckpointStorage();
     private final LocalLog log;
@@ -61,7 +61,7 @@ final class LedgerMachine extends BaseStateMachine {
     LedgerMachine(
             DataFolder data,
             Snapshot founding,
-            Tuning tuning,
+            RaftTuning tuning,
             Checkpoints checkpoints,
             LocalLog log,
             Consensus.Listener listener)

@@ -25,10 +25,10 @@ import org.apache.ratis.server.RaftServerRpc;
  */
 final class OutboundFilter implements RaftServerRpc {
     private final GrpcServicesImpl grpc;
-    private final Addresses addresses;
+    private final ReplicaAddresses addresses;
     private final Participant participant;
 
-    OutboundFilter(GrpcServicesImpl grpc, Addresses addresses, Participant participant) {
+    OutboundFilter(GrpcServicesImpl grpc, ReplicaAddresses addresses, Participant participant) {
         this.grpc = grpc;
         this.addresses = addresses;
         this.participant = participant;

@@ -49,7 +49,7 @@ final class Participant implements StatusPoller.Line, AutoCloseable {
     private long polledNanos = System.nanoTime();
     private long remindedNanos = polledNanos;
 
-    Participant(LocalLog log, Members members, DataFolder data, Tuning tuning, BooleanSupplier estateIsCalm) {
+    Participant(LocalLog log, Members members, DataFolder data, RaftTuning tuning, BooleanSupplier estateIsCalm) {
         this.log = log;
         this.members = members;
         this.data = data;

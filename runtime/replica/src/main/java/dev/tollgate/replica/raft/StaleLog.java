@@ -27,7 +27,7 @@ final class StaleLog {
         int entries = LogSegment.readSegmentFile(
                 last.getPath().toFile(),
                 last.getStartEnd(),
-                SizeInBytes.valueOf(Settings.MAX_ENTRY_BYTES),
+                SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
                 storage.getLogCorruptionPolicy(),
                 null,
                 entry -> end.set(entry.getIndex()));

@@ -98,7 +98,7 @@ final class Download {
     }
 
     /** Copies what is missing, and returns the whole checkpoint, checked and synced. */
-    Checkpoint finish(Source source, IntConsumer progress) throws IOException, InterruptedException {
+    Checkpoint finish(RefillSource source, IntConsumer progress) throws IOException, InterruptedException {
         Listing listing = source.listing();
         Path whole = Files.createDirectories(folder.resolve(Checkpoint.folderName(listing.position())));
         for (Map.Entry<String, Checksum> file : listing.manifest().files().entrySet()) {
@@ -112,7 +112,7 @@ final class Download {
         return Checkpoint.at(whole);
     }
 
-    private void copy(Source source, String name, Checksum checksum, IntConsumer progress)
+    private void copy(RefillSource source, String name, Checksum checksum, IntConsumer progress)
             throws IOException, InterruptedException {
         Path part = part(name, checksum);
         long held = part.toFile().length();
@@ -127,7 +127,7 @@ final class Download {
         Files.delete(part);
         if (held == 0) {
             damagedAtSource.add(part);
-            throw new Source.FailedException(source.name() + "'s copy of " + name + " is damaged");
+            throw new RefillSource.FailedException(source.name() + "'s copy of " + name + " is damaged");
         }
     }
 

@@ -25,10 +25,10 @@ public final class Refill {
     private final Supplier<List<String>> others;
     private final Function<String, ManagedChannel> dial;
     private final Download download;
-    private final Progress progress = new Progress();
+    private final RefillProgress progress = new RefillProgress();
     private int waits;
 
-    private record Offer(Source source, Manifest manifest, long heldBytes) {}
+    private record Offer(RefillSource source, Manifest manifest, long heldBytes) {}
 
     public Refill(
             DataFolder data,
@@ -51,8 +51,8 @@ public final class Refill {
      */
     public @Nullable Checkpoint attempt(long index, @Nullable String leader) throws IOException, InterruptedException {
         String group = data.identity().group().toString();
-        List<Source> sources = others.get().stream()
-                .map(name -> new Source(name, dial.apply(name), group))
+        List<RefillSource> sources = others.get().stream()
+                .map(name -> new RefillSource(name, dial.apply(name), group))
                 .toList();
         try {
             Offer offer = choose(sources, index, leader);
@@ -65,11 +65,11 @@ public final class Refill {
             Checkpoint whole = download.finish(offer.source, progress::copied);
             progress.finished();
             return whole;
-        } catch (Source.FailedException fault) {
+        } catch (RefillSource.FailedException fault) {
             progress.stalled(String.valueOf(fault.getMessage()));
             return null;
         } finally {
-            sources.forEach(Source::close);
+            sources.forEach(RefillSource::close);
         }
     }
 
@@ -81,12 +81,12 @@ public final class Refill {
         }
     }
 
-    private Offer choose(List<Source> sources, long index, @Nullable String leader)
+    private Offer choose(List<RefillSource> sources, long index, @Nullable String leader)
             throws IOException, InterruptedException {
         List<Offer> offers = new ArrayList<>();
         List<String> faults = new ArrayList<>();
         boolean someoneIsSilent = false;
-        for (Source source : sources) {
+        for (RefillSource source : sources) {
             try {
                 Listing listing = source.listing();
                 if (listing.position().index() < index) {
@@ -96,7 +96,7 @@ public final class Refill {
                 } else {
                     offers.add(new Offer(source, listing.manifest(), download.bytesHeld(listing.manifest())));
                 }
-            } catch (Source.FailedException fault) {
+            } catch (RefillSource.FailedException fault) {
                 faults.add(fault.getMessage());
                 someoneIsSilent = true;
             }
@@ -112,7 +112,7 @@ public final class Refill {
                 || (someoneIsSilent
                         && best.heldBytes < download.bytesHeld() / 2
                         && waits++ < ATTEMPTS_BEFORE_STARTING_OVER)) {
-            throw new Source.FailedException(String.join("; ", faults));
+            throw new RefillSource.FailedException(String.join("; ", faults));
         }
         waits = 0;
         return best;

@@ -143,7 +143,8 @@ class RatisInternalsTest {
     private void start(TimeDuration timeout) throws IOException {
         ExitUtils.disableSystemExit();
         DataFolder data = new DataFolder(folder, new Identity(Identity.FORMAT, "cluster", "eu"));
-        RaftProperties properties = Settings.of(data, "127.0.0.1:0", new Tuning(1 << 20, 1, Duration.ZERO, 1 << 20));
+        RaftProperties properties =
+                RatisSettings.of(data, "127.0.0.1:0", new RaftTuning(1 << 20, 1, Duration.ZERO, 1 << 20));
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, timeout);
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, timeout.multiply(2));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, timeout.multiply(2));

@@ -42,7 +42,7 @@ class SegmentRollTest {
             }
         };
         DataFolder data = new DataFolder(folder, new Identity(Identity.FORMAT, "cluster", "eu"));
-        Tuning smallSegments = new Tuning(1 << 20, 1, Duration.ZERO, 8 << 10);
+        RaftTuning smallSegments = new RaftTuning(1 << 20, 1, Duration.ZERO, 8 << 10);
         try (RaftStorage storage = RaftStorage.newBuilder()
                 .setDirectory(folder.toFile())
                 .setOption(RaftStorage.StartupOption.RECOVER)
@@ -53,7 +53,7 @@ class SegmentRollTest {
                     .setMemberId(RaftGroupMemberId.valueOf(RaftPeerId.valueOf("a"), RaftGroupId.randomId()))
                     .setStateMachine(machine)
                     .setStorage(storage)
-                    .setProperties(Settings.of(data, "127.0.0.1:1", smallSegments))
+                    .setProperties(RatisSettings.of(data, "127.0.0.1:1", smallSegments))
                     .build()) {
                 log.open(RaftLog.INVALID_LOG_INDEX, entry -> {});
                 var appends = LongStream.range(0, 100)

@@ -10,7 +10,7 @@ import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryList;
 import dev.tollgate.model.Require;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -29,21 +29,22 @@ final class ActivityEndpoints {
     /** A cell that has not answered by then, and a second more, is left out and named. */
     private static final long CELL_TIMEOUT_MS = 2000;
 
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
 
-    ActivityEndpoints(Cluster cluster) {
+    ActivityEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
     }
 
     List<Endpoint> endpoints() {
         return List.of(
-                new Endpoint("GET", "/v1/queries", Gate.Access.ANY_TOKEN, 0, this::list)
+                new Endpoint("GET", "/v1/queries", Authenticator.Access.ANY_TOKEN, 0, this::list)
                         .taking("state", "tenant", "site", "reason", "from", "to", "limit", "cursor"),
-                new Endpoint("GET", "/v1/queries/{id}/query", Gate.Access.QUERIES, 0, this::query),
-                new Endpoint("GET", "/v1/activity", Gate.Access.ANY_TOKEN, 0, this::activity).taking("tenant"));
+                new Endpoint("GET", "/v1/queries/{id}/query", Authenticator.Access.QUERIES, 0, this::query),
+                new Endpoint("GET", "/v1/activity", Authenticator.Access.ANY_TOKEN, 0, this::activity)
+                        .taking("tenant"));
     }
 
-    private void list(Exchange exchange) {
+    private void list(HttpExchange exchange) {
         Caller caller = exchange.caller();
         caller.checkSeesQueries();
         QueryFilter filter = new QueryFilter(
@@ -74,7 +75,7 @@ final class ActivityEndpoints {
                                 (pages, missing) -> page.merge(pages, latestFirst, limit, missing))));
     }
 
-    private void query(Exchange exchange) {
+    private void query(HttpExchange exchange) {
         String id = QueryId.check(exchange.variable());
         exchange.caller().checkOwns(id);
         Deadline deadline = exchange.deadline();
@@ -89,7 +90,7 @@ final class ActivityEndpoints {
         });
     }
 
-    private void activity(Exchange exchange) {
+    private void activity(HttpExchange exchange) {
         Caller caller = exchange.caller();
         String tenant = caller.visibleTenant(exchange.text("tenant"));
         long present = System.currentTimeMillis() / ActivityView.SLOT_MS;
@@ -108,7 +109,7 @@ final class ActivityEndpoints {
                                 missing)));
     }
 
-    private static QueryList.State state(Exchange exchange) {
+    private static QueryList.State state(HttpExchange exchange) {
         String text = exchange.text("state");
         for (QueryList.State state : QueryList.State.values()) {
             if (text == null || state.name().toLowerCase(Locale.ROOT).equals(text)) {
@@ -133,7 +134,7 @@ final class ActivityEndpoints {
     }
 
     /** A leader of the first release could not even read these requests. */
-    private void respondOnceUpgraded(Exchange exchange, Supplier<CompletableFuture<Response>> work) {
+    private void respondOnceUpgraded(HttpExchange exchange, Supplier<CompletableFuture<Response>> work) {
         if (cluster.estate().hasLevel(FeatureLevel.ONE)) {
             exchange.respondWith(work.get(), response -> response);
             return;
@@ -143,7 +144,7 @@ final class ActivityEndpoints {
                     if (cluster.estate().hasLevel(FeatureLevel.ONE)) {
                         return work.get();
                     }
-                    throw new Refusal(
+                    throw new HttpRefusal(
                             503,
                             "",
                             synced instanceof Answer.Synced

@@ -19,7 +19,7 @@ final class BatchResults {
     private static final Response NO_ROOM =
             Response.of(new Answer.Overloaded("This node has no room for more long results now. The op may have run."));
 
-    private final RequestContext visit;
+    private final RequestContext context;
     private final boolean streamed;
     private final byte[][] results;
     private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
@@ -27,9 +27,9 @@ final class BatchResults {
     private int missing;
     private boolean sent;
 
-    BatchResults(RequestContext visit, int count) {
-        this.visit = visit;
-        streamed = visit.accepts(LINES);
+    BatchResults(RequestContext context, int count) {
+        this.context = context;
+        streamed = context.accepts(LINES);
         results = new byte[streamed ? 0 : count][];
         missing = count;
     }
@@ -42,7 +42,7 @@ final class BatchResults {
 
     void flushSoon() {
         if (flushDue.compareAndSet(false, true)) {
-            visit.loop().runOnContext(ignored -> flush());
+            context.loop().runOnContext(ignored -> flush());
         }
     }
 
@@ -55,7 +55,7 @@ final class BatchResults {
         for (Finished op = finished.poll(); op != null; op = finished.poll()) {
             byte[] result = encode(op.index, op.response);
             // A short op may ask for a long record, so the size of a batch does not bound that of its answer.
-            if (result.length > Limits.ORDINARY_RESULT_BYTES && !visit.takeRoom(result.length)) {
+            if (result.length > Limits.ORDINARY_RESULT_BYTES && !context.takeRoom(result.length)) {
                 result = encode(op.index, NO_ROOM);
             }
             if (streamed) {
@@ -67,9 +67,9 @@ final class BatchResults {
         }
         sent = missing == 0;
         if (streamed) {
-            visit.stream(LINES, lines, sent);
+            context.stream(LINES, lines, sent);
         } else if (sent) {
-            visit.stream(Front.JSON, inOrder(), true);
+            context.stream(HttpFront.JSON, inOrder(), true);
         }
     }
 

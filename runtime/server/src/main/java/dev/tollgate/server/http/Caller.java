@@ -17,7 +17,8 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
 
     void checkOwns(String id) {
         if (!actsForAll() && !ownerOf(id).equals(tenant)) {
-            throw new Refusal(403, "id", "is not an ID of the tenant " + tenant + ". Begin it with '" + tenant + ":'.");
+            throw new HttpRefusal(
+                    403, "id", "is not an ID of the tenant " + tenant + ". Begin it with '" + tenant + ":'.");
         }
     }
 
@@ -26,7 +27,7 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
         checkOwns(query.id());
         if (!query.tenant().equals(Query.DEFAULT_TENANT)) {
             if (!actsForAll() && !query.tenant().equals(tenant)) {
-                throw new Refusal(
+                throw new HttpRefusal(
                         403, "tenant", "is not " + tenant + ", whose token this is. Correct it, or leave it out.");
             }
             return query;
@@ -51,7 +52,7 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
 
     void checkSeesQueries() {
         if (!seesQueries()) {
-            throw new Refusal(
+            throw new HttpRefusal(
                     403, "Authorization", "lacks the grants 'queries' and 'events'. Use a token that has one.");
         }
     }
@@ -68,7 +69,7 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
         }
         checkSeesQueries();
         if (asked != null && !asked.equals(tenant)) {
-            throw new Refusal(403, "tenant", "is not " + tenant + ", whose token this is. Leave it out.");
+            throw new HttpRefusal(403, "tenant", "is not " + tenant + ", whose token this is. Leave it out.");
         }
         return tenant;
     }

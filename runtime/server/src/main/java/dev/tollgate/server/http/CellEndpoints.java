@@ -9,7 +9,7 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.TopologyView;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import java.util.List;
 import java.util.Objects;
@@ -18,20 +18,25 @@ import java.util.concurrent.TimeUnit;
 
 /** Giving sites and quotas to a cell, and finding one that can decide a new ID. */
 final class CellEndpoints {
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
 
-    CellEndpoints(Cluster cluster) {
+    CellEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
     }
 
     List<Endpoint> endpoints() {
         return List.of(
-                new Endpoint("GET", "/v1/home", Gate.Access.ANY_TOKEN, 0, this::home).taking("site"),
-                new Endpoint("PUT", "/v1/cells/{name}", Gate.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::assign)
+                new Endpoint("GET", "/v1/home", Authenticator.Access.ANY_TOKEN, 0, this::home).taking("site"),
+                new Endpoint(
+                                "PUT",
+                                "/v1/cells/{name}",
+                                Authenticator.Access.ADMIN,
+                                Limits.LARGE_BODY_BYTES,
+                                this::assign)
                         .taking("base_version"));
     }
 
-    private void home(Exchange exchange) {
+    private void home(HttpExchange exchange) {
         String name = Objects.requireNonNullElse(exchange.text("site"), cluster.site());
         Deadline deadline = exchange.deadline();
         exchange.respondWith(cluster.syncNearest().thenCompose(synced -> home(name, deadline)), response -> response);
@@ -55,7 +60,7 @@ final class CellEndpoints {
         });
     }
 
-    private void assign(Exchange exchange) {
+    private void assign(HttpExchange exchange) {
         long base = exchange.count("base_version", -1);
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
@@ -93,7 +98,7 @@ final class CellEndpoints {
                 return CompletableFuture.completedFuture(
                         Response.ok(TopologyView.of(synced.charter(), true, synced.fencedCells())));
             }
-            if (deadline.remainingMs() < Cluster.VIEW_TIMEOUT_MS + Cluster.ASK_AGAIN_MS) {
+            if (deadline.remainingMs() < ClusterRouter.VIEW_TIMEOUT_MS + ClusterRouter.ASK_AGAIN_MS) {
                 return CompletableFuture.completedFuture(
                         Response.problem(
                                 503,
@@ -102,7 +107,8 @@ final class CellEndpoints {
                                         + " has not taken it up. Send the request again once that cell answers, or is fenced."));
             }
             return CompletableFuture.runAsync(
-                            () -> {}, CompletableFuture.delayedExecutor(Cluster.ASK_AGAIN_MS, TimeUnit.MILLISECONDS))
+                            () -> {},
+                            CompletableFuture.delayedExecutor(ClusterRouter.ASK_AGAIN_MS, TimeUnit.MILLISECONDS))
                     .thenCompose(later -> onceSpread(synced, cell, deadline));
         });
     }

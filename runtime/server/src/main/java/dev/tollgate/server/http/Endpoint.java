@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 record Endpoint(
         String method,
         String path,
-        Gate.Access access,
+        Authenticator.Access access,
         int maxBodyBytes,
-        Consumer<Exchange> handler,
+        Consumer<HttpExchange> handler,
         List<String> parameters) {
-    Endpoint(String method, String path, Gate.Access access, int maxBodyBytes, Consumer<Exchange> handler) {
+    Endpoint(
+            String method, String path, Authenticator.Access access, int maxBodyBytes, Consumer<HttpExchange> handler) {
         this(method, path, access, maxBodyBytes, handler, List.of("timeout_s"));
     }
 

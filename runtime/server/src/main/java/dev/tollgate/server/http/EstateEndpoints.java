@@ -14,7 +14,7 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -33,44 +33,47 @@ final class EstateEndpoints {
     /** A large topology takes seconds and much memory to read, so they take turns, away from the event loops. */
     static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("topology-parser", true));
 
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
 
-    EstateEndpoints(Cluster cluster) {
+    EstateEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
     }
 
     List<Endpoint> endpoints() {
         return List.of(
-                new Endpoint("GET", "/v1/capacity", Gate.Access.ANY_TOKEN, 0, this::capacity),
-                new Endpoint("GET", "/v1/events", Gate.Access.EVENTS, 0, this::events).taking("cell", "after", "limit"),
-                new Endpoint("GET", "/v1/usage", Gate.Access.EVENTS, 0, this::usage).taking("cell", "from", "to", "by"),
-                new Endpoint("GET", "/v1/topology", Gate.Access.ANY_TOKEN, 0, this::topology),
-                new Endpoint("PUT", "/v1/topology", Gate.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
+                new Endpoint("GET", "/v1/capacity", Authenticator.Access.ANY_TOKEN, 0, this::capacity),
+                new Endpoint("GET", "/v1/events", Authenticator.Access.EVENTS, 0, this::events)
+                        .taking("cell", "after", "limit"),
+                new Endpoint("GET", "/v1/usage", Authenticator.Access.EVENTS, 0, this::usage)
+                        .taking("cell", "from", "to", "by"),
+                new Endpoint("GET", "/v1/topology", Authenticator.Access.ANY_TOKEN, 0, this::topology),
+                new Endpoint("PUT", "/v1/topology", Authenticator.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
                         .taking("base_version"),
-                new Endpoint("POST", "/v1/cells/{name}/fence", Gate.Access.ADMIN, Limits.QUERY_BYTES, this::fence));
+                new Endpoint(
+                        "POST", "/v1/cells/{name}/fence", Authenticator.Access.ADMIN, Limits.QUERY_BYTES, this::fence));
     }
 
-    private void capacity(Exchange exchange) {
+    private void capacity(HttpExchange exchange) {
         exchange.respondWith(cluster.capacity(), Response::ok);
     }
 
-    private void events(Exchange exchange) {
+    private void events(HttpExchange exchange) {
         withCell(exchange, exchange.text("cell"), () -> readEvents(exchange));
     }
 
     /** A name that this node has not heard of may be a new cell's. */
-    private void withCell(Exchange exchange, @Nullable String name, Runnable serve) {
+    private void withCell(HttpExchange exchange, @Nullable String name, Runnable serve) {
         if (name == null || cluster.estate().cellIndex(name) != Estate.NONE) {
             serve.run();
         } else {
             var unused = cluster.refresh().thenRun(serve).exceptionally(fault -> {
-                exchange.respond(Front.failure(fault.getCause() == null ? fault : fault.getCause()));
+                exchange.respond(HttpFront.failure(fault.getCause() == null ? fault : fault.getCause()));
                 return null;
             });
         }
     }
 
-    private void readEvents(Exchange exchange) {
+    private void readEvents(HttpExchange exchange) {
         long limit = exchange.count("limit", Limits.DEFAULT_PAGE_EVENTS);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0, which would look like the end. Give 1 or more.");
@@ -78,9 +81,9 @@ final class EstateEndpoints {
         read(exchange, new Envelope.EventRange(exchange.count("after", 0), (int) Math.min(limit, Limits.PAGE_EVENTS)));
     }
 
-    private void usage(Exchange exchange) {
+    private void usage(HttpExchange exchange) {
         if (!cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            throw new Refusal(
+            throw new HttpRefusal(
                     404, "", "This path is served once every node is upgraded. Sum up /v1/events until then.");
         }
         Instant from = time(exchange, "from", Instant.EPOCH);
@@ -97,7 +100,7 @@ final class EstateEndpoints {
         withCell(exchange, exchange.text("cell"), () -> read(exchange, range));
     }
 
-    private static Instant time(Exchange exchange, String name, Instant ifAbsent) {
+    private static Instant time(HttpExchange exchange, String name, Instant ifAbsent) {
         String text = exchange.text(name);
         try {
             return text == null ? ifAbsent : Instant.parse(text);
@@ -106,7 +109,7 @@ final class EstateEndpoints {
         }
     }
 
-    private void read(Exchange exchange, Envelope.EventRange range) {
+    private void read(HttpExchange exchange, Envelope.EventRange range) {
         String named = exchange.text("cell");
         int cell = named == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(named);
         cluster.readEvents(
@@ -116,10 +119,10 @@ final class EstateEndpoints {
                 reply -> exchange.respond(
                         reply.page() == null
                                 ? Response.of(reply.answer())
-                                : Response.ok(new Response.Raw(Front.JSON, reply.page()))));
+                                : Response.ok(new Response.Raw(HttpFront.JSON, reply.page()))));
     }
 
-    private void topology(Exchange exchange) {
+    private void topology(HttpExchange exchange) {
         var refreshed = cluster.latestCharter().thenCombine(cluster.syncNearest(), (first, nearest) -> first);
         exchange.respondWith(refreshed, first -> {
             boolean latest = first instanceof Answer.Synced;
@@ -127,7 +130,7 @@ final class EstateEndpoints {
         });
     }
 
-    private void amend(Exchange exchange) {
+    private void amend(HttpExchange exchange) {
         long base = exchange.count("base_version", -1);
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
@@ -142,19 +145,19 @@ final class EstateEndpoints {
         if (!(before instanceof Answer.Synced synced)) {
             return CompletableFuture.completedFuture(Response.of(before));
         }
-        ClusterConfig charter = synced.charter();
-        if (new Amendment(charter, synced.fencedCells()).edit(edited).topology().equals(charter.topology())) {
+        ClusterConfig config = synced.charter();
+        if (new Amendment(config, synced.fencedCells()).edit(edited).topology().equals(config.topology())) {
             return CompletableFuture.completedFuture(Response.of(synced));
         }
-        if (base >= 0 && base != charter.version()) {
-            throw new Refusal(
+        if (base >= 0 && base != config.version()) {
+            throw new HttpRefusal(
                     409,
                     "base_version",
-                    "is " + base + ", but version " + charter.version() + " is in force. Read it, and edit that.");
+                    "is " + base + ", but version " + config.version() + " is in force. Read it, and edit that.");
         }
-        return cluster.askFirstCell(new Request.Amend(edited, charter.version()), "", deadline)
+        return cluster.askFirstCell(new Request.Amend(edited, config.version()), "", deadline)
                 .thenCompose(answer -> answer instanceof Answer.Invalid
-                        ? explain(answer, charter.version(), edited, deadline)
+                        ? explain(answer, config.version(), edited, deadline)
                         : CompletableFuture.completedFuture(Response.of(answer)));
     }
 
@@ -167,7 +170,7 @@ final class EstateEndpoints {
                                 : amend(now, edited, base, deadline));
     }
 
-    private void fence(Exchange exchange) {
+    private void fence(HttpExchange exchange) {
         exchange.checkNoBody();
         withCell(exchange, exchange.variable(), () -> {
             String name =

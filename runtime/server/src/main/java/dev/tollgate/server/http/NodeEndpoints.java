@@ -1,7 +1,7 @@
 package dev.tollgate.server.http;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
@@ -25,14 +25,14 @@ final class NodeEndpoints {
             "css", "text/css; charset=utf-8",
             "js", "text/javascript; charset=utf-8",
             "svg", "image/svg+xml",
-            "json", Front.JSON);
+            "json", HttpFront.JSON);
 
     private final NodeConfig config;
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
     private final @Nullable LocalReplica replica;
     private final Metrics metrics;
 
-    NodeEndpoints(NodeConfig config, Cluster cluster, @Nullable LocalReplica replica, Metrics metrics) {
+    NodeEndpoints(NodeConfig config, ClusterRouter cluster, @Nullable LocalReplica replica, Metrics metrics) {
         this.config = config;
         this.cluster = cluster;
         this.replica = replica;
@@ -41,21 +41,30 @@ final class NodeEndpoints {
 
     List<Endpoint> endpoints() {
         return List.of(
-                new Endpoint("GET", "/health", Gate.Access.OPEN, 0, this::health),
-                new Endpoint("GET", "/live", Gate.Access.OPEN, 0, this::live),
-                new Endpoint("GET", "/metrics", Gate.Access.ANY_TOKEN, 0, this::metrics),
-                new Endpoint("GET", "/", Gate.Access.OPEN, 0, exchange -> serve(exchange, "index.html")),
-                new Endpoint("GET", "/openapi.json", Gate.Access.OPEN, 0, exchange -> serve(exchange, "openapi.json")),
+                new Endpoint("GET", "/health", Authenticator.Access.OPEN, 0, this::health),
+                new Endpoint("GET", "/live", Authenticator.Access.OPEN, 0, this::live),
+                new Endpoint("GET", "/metrics", Authenticator.Access.ANY_TOKEN, 0, this::metrics),
+                new Endpoint("GET", "/", Authenticator.Access.OPEN, 0, exchange -> serve(exchange, "index.html")),
                 new Endpoint(
-                        "GET", "/web/{file}", Gate.Access.OPEN, 0, exchange -> serve(exchange, exchange.variable())));
+                        "GET",
+                        "/openapi.json",
+                        Authenticator.Access.OPEN,
+                        0,
+                        exchange -> serve(exchange, "openapi.json")),
+                new Endpoint(
+                        "GET",
+                        "/web/{file}",
+                        Authenticator.Access.OPEN,
+                        0,
+                        exchange -> serve(exchange, exchange.variable())));
     }
 
     /** Ready means that this site's cell has just committed for this node, and that a replica here has caught up. */
-    private void health(Exchange exchange) {
+    private void health(HttpExchange exchange) {
         String leader = replica == null ? null : replica.leader();
         String obstacle = replica == null ? null : replica.obstacle();
         if (obstacle != null) {
-            throw new Refusal(503, "", "This replica takes no part yet: " + obstacle);
+            throw new HttpRefusal(503, "", "This replica takes no part yet: " + obstacle);
         }
         exchange.respondWith(
                 cluster.syncNearest(),
@@ -70,20 +79,20 @@ final class NodeEndpoints {
     }
 
     /** It asks no cell, so it tells a node that is dead from one whose cell is slow. */
-    private void live(Exchange exchange) {
+    private void live(HttpExchange exchange) {
         exchange.respond(Response.ok(new Health("alive", config.name(), config.role(), config.site(), null)));
     }
 
-    private void metrics(Exchange exchange) {
+    private void metrics(HttpExchange exchange) {
         exchange.respondWith(metrics.scrape(), Response::ok);
     }
 
-    private static void serve(Exchange exchange, String file) {
+    private static void serve(HttpExchange exchange, String file) {
         String contentType = CONTENT_TYPES.get(file.substring(file.lastIndexOf('.') + 1));
         boolean servable = contentType != null && file.matches("[a-z0-9-]+\\.[a-z]+");
         try (InputStream bytes = servable ? NodeEndpoints.class.getResourceAsStream("/web/" + file) : null) {
             if (bytes == null || contentType == null) {
-                throw new Refusal(404, "", "The page has no such file.");
+                throw new HttpRefusal(404, "", "The page has no such file.");
             }
             exchange.respond(Response.ok(new Response.Raw(contentType, bytes.readAllBytes())));
         } catch (IOException fault) {

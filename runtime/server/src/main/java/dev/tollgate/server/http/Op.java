@@ -34,7 +34,7 @@ record Op(
         id = query == null ? QueryId.check(id) : query.id();
     }
 
-    /** Throws a {@link Refusal} if the ID is not the caller's. */
+    /** Throws a {@link HttpRefusal} if the ID is not the caller's. */
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);
         return switch (op) {

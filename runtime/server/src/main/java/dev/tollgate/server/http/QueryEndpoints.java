@@ -10,13 +10,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.Takeovers;
+import dev.tollgate.admission.scheduling.Takeovers;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
-import dev.tollgate.server.routing.Cluster;
+import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -38,11 +38,11 @@ final class QueryEndpoints {
     private static final Response NOT_FOR_A_URL =
             Response.problem(400, "id", "is only dots, which a URL's path cannot carry. Add a letter or an @SITE.");
 
-    private final Cluster cluster;
+    private final ClusterRouter cluster;
     private final Metrics metrics;
     private final OpenRequests open = new OpenRequests();
 
-    QueryEndpoints(Cluster cluster, Metrics metrics) {
+    QueryEndpoints(ClusterRouter cluster, Metrics metrics) {
         this.cluster = cluster;
         this.metrics = metrics;
     }
@@ -58,9 +58,9 @@ final class QueryEndpoints {
                 new Endpoint(
                         "POST",
                         "/v1/batch",
-                        Gate.Access.QUERIES,
+                        Authenticator.Access.QUERIES,
                         Limits.LARGE_BODY_BYTES,
-                        exchange -> new Batch(exchange, this).start()));
+                        exchange -> new BatchRequest(exchange, this).start()));
     }
 
     /** Responds exactly once, on any thread. */
@@ -73,7 +73,7 @@ final class QueryEndpoints {
         Request request;
         try {
             request = op.request(caller, deadline);
-        } catch (Refusal refusal) {
+        } catch (HttpRefusal refusal) {
             counted.accept(refusal.response());
             return;
         }
@@ -127,23 +127,23 @@ final class QueryEndpoints {
         });
     }
 
-    private void submit(Exchange exchange) {
+    private void submit(HttpExchange exchange) {
         run(exchange, SUBMIT, query(exchange.body(), QueryId.check(exchange.variable())), null);
     }
 
-    private void runBare(Exchange exchange, dev.tollgate.model.Exchange.Op kind) {
+    private void runBare(HttpExchange exchange, dev.tollgate.model.Exchange.Op kind) {
         exchange.checkNoBody();
         run(exchange, kind, null, null);
     }
 
-    private void complete(Exchange exchange) {
+    private void complete(HttpExchange exchange) {
         boolean empty = new String(exchange.body(), StandardCharsets.UTF_8).isBlank();
         Actual actual =
                 empty ? null : Json.parse(exchange.body(), Completion.class).actual();
         run(exchange, COMPLETE, null, actual);
     }
 
-    private void quote(Exchange exchange) {
+    private void quote(HttpExchange exchange) {
         Query query = query(
                 exchange.body(),
                 exchange.caller().ownId("quote" + cluster.estate().suffixOf(cluster.nearestCell())));
@@ -152,7 +152,10 @@ final class QueryEndpoints {
     }
 
     private void run(
-            Exchange exchange, dev.tollgate.model.Exchange.Op kind, @Nullable Query query, @Nullable Actual actual) {
+            HttpExchange exchange,
+            dev.tollgate.model.Exchange.Op kind,
+            @Nullable Query query,
+            @Nullable Actual actual) {
         run(
                 new Op(kind, exchange.variable(), query, actual),
                 exchange.caller(),
@@ -173,7 +176,7 @@ final class QueryEndpoints {
         }
     }
 
-    private static Endpoint endpoint(String method, String path, Consumer<Exchange> handler) {
-        return new Endpoint(method, path, Gate.Access.QUERIES, Limits.QUERY_BYTES, handler);
+    private static Endpoint endpoint(String method, String path, Consumer<HttpExchange> handler) {
+        return new Endpoint(method, path, Authenticator.Access.QUERIES, Limits.QUERY_BYTES, handler);
     }
 }

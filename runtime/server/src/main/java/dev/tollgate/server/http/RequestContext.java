@@ -55,9 +55,10 @@ final class RequestContext {
             return;
         }
         if (declared > maxBytes) {
-            throw Body.tooLarge(maxBytes);
+            throw RequestBody.tooLarge(maxBytes);
         }
-        Body body = new Body(maxBytes, smallRoom, largeRoom, (int) Math.min(Math.max(declared, 0), 1 << 16));
+        RequestBody body =
+                new RequestBody(maxBytes, smallRoom, largeRoom, (int) Math.min(Math.max(declared, 0), 1 << 16));
         freeRoom = body::free;
         arrivalTimer = loop.owner()
                 .setTimer(
@@ -128,7 +129,7 @@ final class RequestContext {
                 step.run();
             }
         } catch (RuntimeException fault) {
-            write(Front.failure(fault));
+            write(HttpFront.failure(fault));
         }
     }
 
@@ -147,7 +148,7 @@ final class RequestContext {
             end(Buffer.buffer(raw.bytes()));
         } else {
             boolean problem = response.body() instanceof Response.Problem;
-            begin(response.status(), problem ? "application/problem+json" : Front.JSON);
+            begin(response.status(), problem ? "application/problem+json" : HttpFront.JSON);
             end(Buffer.buffer(Json.bytes(response.body())));
         }
     }

@@ -75,9 +75,9 @@ final class CellRoute {
         }
     }
 
-    void tell(Message.Gossip news) {
+    void tell(Message.Gossip gossip) {
         String target = leader;
-        Envelope envelope = new Envelope.Tell(news);
+        Envelope envelope = new Envelope.Tell(gossip);
         Connection<Envelope> connection = target == null ? null : replicas.connectionTo(target);
         // Not merely free of doubt: a dead leader is dialled again and again, and each new attempt looks hopeful.
         if (connection == null || !connection.proven()) {

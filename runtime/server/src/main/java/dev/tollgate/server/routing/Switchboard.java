@@ -1,10 +1,10 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.admission.Agent;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
@@ -41,7 +41,7 @@ public final class Switchboard implements Agent.Network {
 
     private volatile Peers peers;
     private volatile Runnable behind = () -> {};
-    private volatile @Nullable ReplicaDesk desk;
+    private volatile @Nullable ReplicaHandler desk;
     private volatile Consumer<Message> agent = message -> {};
 
     public Switchboard(EventLoops loops, NodeConfig config, @Nullable Tls tls) {
@@ -91,7 +91,7 @@ public final class Switchboard implements Agent.Network {
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {
-        desk = new ReplicaDesk(loops.vertx(), config.name(), cell, replica);
+        desk = new ReplicaHandler(loops.vertx(), config.name(), cell, replica);
         Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell);
         witnessCall.start(
                 loops.vertx(),
@@ -130,9 +130,9 @@ public final class Switchboard implements Agent.Network {
         routes.get(cell).call(new Request.Sync(), range, deadline, done);
     }
 
-    public void sendToCell(int cell, Message.Gossip news) {
+    public void sendToCell(int cell, Message.Gossip gossip) {
         if (cell < routes.size()) {
-            routes.get(cell).tell(news);
+            routes.get(cell).tell(gossip);
         } else {
             behind.run();
         }
@@ -174,7 +174,7 @@ public final class Switchboard implements Agent.Network {
     }
 
     private void receive(Envelope envelope, Consumer<Envelope> back) {
-        ReplicaDesk replica = desk;
+        ReplicaHandler replica = desk;
         if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
             levels.heard(question.node(), question.featureLevel(), Monotonic.millis());
         }

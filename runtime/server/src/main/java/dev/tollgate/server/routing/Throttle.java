@@ -1,7 +1,7 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.FairShare;
+import dev.tollgate.admission.requests.FairShare;
 
 /**
  * Refuses new queries at this node while a cell is behind, so that the excess costs the cell nothing, and renewals

@@ -137,8 +137,8 @@ public final class LargeQueries {
         }
     }
 
-    private Snapshot room(double slack) {
-        Snapshot room = Snapshot.idle(ESTATE);
+    private EstateSnapshot room(double slack) {
+        EstateSnapshot room = EstateSnapshot.idle(ESTATE);
         for (int resource = 0; resource < needs.length; resource++) {
             long free = (long) Math.ceil(needs[resource] * slack);
             room.capacities()[resource] = Math.max(room.capacity(resource), free);

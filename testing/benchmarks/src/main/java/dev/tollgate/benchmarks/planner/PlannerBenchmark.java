@@ -66,7 +66,7 @@ public class PlannerBenchmark {
     private Planner recording(Estate estate, Planner planner) {
         return (query, value, room) -> {
             if (++seen > SKIPPED) {
-                Snapshot snapshot = Snapshot.of(estate, room);
+                EstateSnapshot snapshot = EstateSnapshot.of(estate, room);
                 plans.add(() -> planner.plan(query, value, snapshot));
             }
             if (plans.size() == KEPT) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A query, and the room that it meets. */
-record Situation(Estate estate, Query query, Snapshot room) {
+record Situation(Estate estate, Query query, EstateSnapshot room) {
     double costOf(Placement placement, Costs costs) {
         double cost = costs.usdWeight() * placement.usd();
         for (Map<String, Long> amounts :
@@ -21,6 +21,6 @@ record Situation(Estate estate, Query query, Snapshot room) {
     }
 
     Situation onIdleEstate() {
-        return new Situation(estate, query, Snapshot.idle(estate));
+        return new Situation(estate, query, EstateSnapshot.idle(estate));
     }
 }

@@ -78,7 +78,7 @@ public final class SolverComparison {
             long nanos = CpuTime.nanos() - start;
             if (++plans > WARM_UP_PLANS && isContested(query, verdict) && ++contested % every == 0) {
                 plannerNanos += nanos;
-                compare(new Situation(estate, query, Snapshot.of(estate, room)), problem.costs, ours);
+                compare(new Situation(estate, query, EstateSnapshot.of(estate, room)), problem.costs, ours);
             }
             return verdict;
         };

@@ -2,12 +2,12 @@ package dev.tollgate.benchmarks.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.admission.Agent;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
@@ -48,8 +48,8 @@ public final class WaitingCost implements Outbox, Agent.Network {
     private long plans;
 
     private WaitingCost() {
-        ClusterConfig charter = ClusterConfig.found(workload.topology(), CellLayout.of(workload.topology(), 1, 3));
-        ledger = new Ledger(dev.tollgate.ledger.Snapshot.founding(charter, 0), history);
+        ClusterConfig config = ClusterConfig.found(workload.topology(), CellLayout.of(workload.topology(), 1, 3));
+        ledger = new Ledger(dev.tollgate.ledger.Snapshot.founding(config, 0), history);
         Policy counting = (estate, cell) ->
                 Tap.tapped(Policies.named("tollgate").start(estate, cell), planner -> (query, value, room) -> {
                     plans++;
@@ -138,7 +138,7 @@ public final class WaitingCost implements Outbox, Agent.Network {
     }
 
     @Override
-    public void sendToCell(int cell, Message.Gossip news) {
+    public void sendToCell(int cell, Message.Gossip gossip) {
         throw new IllegalStateException("there is only one cell");
     }
 

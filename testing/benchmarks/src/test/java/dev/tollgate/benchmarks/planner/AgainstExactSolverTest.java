@@ -118,7 +118,7 @@ class AgainstExactSolverTest {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + 20 * CASES; seed++) {
             Situation situation = RandomCases.extreme(seed);
             FlowPlanner used = new FlowPlanner(situation.estate(), tariff);
-            Verdict onIdle = used.plan(situation.query(), 0, Snapshot.idle(situation.estate()));
+            Verdict onIdle = used.plan(situation.query(), 0, EstateSnapshot.idle(situation.estate()));
             Verdict verdict = used.plan(situation.query(), Query.MAX_VALUE, situation.room());
             assertThat(verdict).as("seed %d", seed).isEqualTo(plan(situation, tariff, Query.MAX_VALUE));
             if (verdict instanceof Verdict.Place place) {

@@ -59,8 +59,8 @@ final class RandomCases {
         return new Topology(sites, links);
     }
 
-    private Snapshot room(Estate estate) {
-        Snapshot room = Snapshot.idle(estate);
+    private EstateSnapshot room(Estate estate) {
+        EstateSnapshot room = EstateSnapshot.idle(estate);
         double busy = random.nextDouble();
         for (int resource = 0; resource < estate.resourceCount(); resource++) {
             room.fill(resource, chance(0.1 * busy) ? 1 : busy * Math.sqrt(random.nextDouble()));

@@ -29,9 +29,9 @@ final class Cache {
     private final Map<String, Known> byId = new HashMap<>();
     private final Map<String, Known> settled = new LinkedHashMap<>();
     private final Etcd etcd;
-    private final Settings settings;
+    private final DeciderSettings settings;
 
-    Cache(Etcd etcd, Settings settings) {
+    Cache(Etcd etcd, DeciderSettings settings) {
         this.etcd = etcd;
         this.settings = settings;
     }

@@ -8,7 +8,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.peer.store.Counter;
 import dev.tollgate.peer.store.Etcd;
-import dev.tollgate.peer.store.History;
+import dev.tollgate.peer.store.EtcdHistory;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
@@ -40,20 +40,27 @@ public final class Decider implements LocalReplica {
     private final Thread thread = new Thread(this::run, "decider");
     private final String name;
     private final Etcd etcd;
-    private final History history;
+    private final EtcdHistory history;
     private final Desk desk;
 
-    private Decider(String name, ClusterConfig charter, Settings settings, BiConsumer<String, Message.Probe> toSite) {
+    private Decider(
+            String name,
+            ClusterConfig clusterConfig,
+            DeciderSettings settings,
+            BiConsumer<String, Message.Probe> toSite) {
         this.name = name;
         etcd = new Etcd(settings.etcd());
-        history = new History(etcd, charter, settings.deciders());
-        desk = new Desk(name, new Estate(charter), etcd, settings, toSite, () -> LockSupport.unpark(thread));
+        history = new EtcdHistory(etcd, clusterConfig, settings.deciders());
+        desk = new Desk(name, new Estate(clusterConfig), etcd, settings, toSite, () -> LockSupport.unpark(thread));
     }
 
     /** The charter must have one cell. */
     public static Decider start(
-            String name, ClusterConfig charter, Settings settings, BiConsumer<String, Message.Probe> toSite) {
-        Decider decider = new Decider(name, charter, settings, toSite);
+            String name,
+            ClusterConfig clusterConfig,
+            DeciderSettings settings,
+            BiConsumer<String, Message.Probe> toSite) {
+        Decider decider = new Decider(name, clusterConfig, settings, toSite);
         if (settings.deciders() > 1) {
             decider.followOthers();
         }

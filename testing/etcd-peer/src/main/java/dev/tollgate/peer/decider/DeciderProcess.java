@@ -6,13 +6,13 @@ import dev.tollgate.testbed.cluster.Lifetime;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** Runs a node with a decider. Its arguments are the files of the node's configuration and of the {@link Settings}. */
+/** Runs a node with a decider. Its arguments are the files of the node's configuration and of the {@link DeciderSettings}. */
 public final class DeciderProcess {
     private DeciderProcess() {}
 
     public static void main(String[] args) throws IOException {
         Lifetime.followParent();
-        Settings settings = Documents.read(Path.of(args[1]), Settings.class);
+        DeciderSettings settings = Documents.read(Path.of(args[1]), DeciderSettings.class);
         try (Node node = Node.start(
                 Path.of(args[0]),
                 (config, mesh) -> Decider.start(config.name(), config.founding(), settings, mesh::sendToSite))) {

@@ -1,9 +1,9 @@
 package dev.tollgate.peer.decider;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.CellReport;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.ledger.Tally;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Lease;
@@ -30,12 +30,12 @@ final class Desk implements AutoCloseable {
     private final String node;
     private final Estate estate;
     private final Pricing pricing;
-    private final Usage usage;
+    private final DeciderUsage usage;
     private final Cache cache;
     private final Writer writer;
     private final Proofs proofs;
     private final Submissions submissions;
-    private final Leases leases;
+    private final DeciderLeases leases;
     private long nextSweepAt;
     private long sweeps;
 
@@ -43,18 +43,18 @@ final class Desk implements AutoCloseable {
             String node,
             Estate estate,
             Etcd etcd,
-            Settings settings,
+            DeciderSettings settings,
             BiConsumer<String, Message.Probe> toSite,
             Runnable wake) {
         this.node = node;
         this.estate = estate;
         pricing = Policies.named(Policies.DEFAULT).start(estate, 0);
-        usage = new Usage(estate, settings);
+        usage = new DeciderUsage(estate, settings);
         cache = new Cache(etcd, settings);
         writer = new Writer(etcd, estate, settings, usage, cache, wake);
         proofs = new Proofs(node, estate, usage, toSite);
         submissions = new Submissions(estate, pricing, usage, cache, proofs, writer, clock);
-        leases = new Leases(pricing, cache, writer, clock);
+        leases = new DeciderLeases(pricing, cache, writer, clock);
     }
 
     void serve(Request request, Consumer<Answer> reply) {

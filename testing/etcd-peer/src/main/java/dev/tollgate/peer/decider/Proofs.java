@@ -53,12 +53,12 @@ final class Proofs {
     private final List<Watch> watches = new ArrayList<>();
     private final String node;
     private final Estate estate;
-    private final Usage usage;
+    private final DeciderUsage usage;
     private final BiConsumer<String, Message.Probe> toSite;
     private final long patience;
     private long nextRoundAt = LONG_AGO;
 
-    Proofs(String node, Estate estate, Usage usage, BiConsumer<String, Message.Probe> toSite) {
+    Proofs(String node, Estate estate, DeciderUsage usage, BiConsumer<String, Message.Probe> toSite) {
         this.node = node;
         this.estate = estate;
         this.usage = usage;

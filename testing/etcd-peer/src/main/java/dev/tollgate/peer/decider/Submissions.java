@@ -26,13 +26,20 @@ final class Submissions {
     private final Estate estate;
     private final Pricing pricing;
     private final Planner planner;
-    private final Usage usage;
+    private final DeciderUsage usage;
     private final Cache cache;
     private final Proofs proofs;
     private final Writer writer;
     private final Clock clock;
 
-    Submissions(Estate estate, Pricing pricing, Usage usage, Cache cache, Proofs proofs, Writer writer, Clock clock) {
+    Submissions(
+            Estate estate,
+            Pricing pricing,
+            DeciderUsage usage,
+            Cache cache,
+            Proofs proofs,
+            Writer writer,
+            Clock clock) {
         this.estate = estate;
         this.pricing = pricing;
         this.usage = usage;
@@ -105,7 +112,7 @@ final class Submissions {
         private void book(Decision.Admission admission) {
             Claims claims = Transaction.claimsOf(estate, query, admission);
             booked = claims;
-            Usage.add(usage.booked, claims, 1);
+            DeciderUsage.add(usage.booked, claims, 1);
             provenSince = Math.max(provenSince, clock.micros() - Proofs.MAX_AGE / 4);
             proofs.require(admission.placement(), provenSince, alive -> {
                 if (alive) {
@@ -153,7 +160,7 @@ final class Submissions {
 
         private void unbook() {
             if (booked != null) {
-                Usage.add(usage.booked, booked, -1);
+                DeciderUsage.add(usage.booked, booked, -1);
                 booked = null;
             }
         }

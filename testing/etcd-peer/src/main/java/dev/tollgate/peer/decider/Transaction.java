@@ -51,7 +51,7 @@ final class Transaction {
 
     private final Instant time = Instant.ofEpochMilli(wallMs);
     private final Estate estate;
-    private final Usage usage;
+    private final DeciderUsage usage;
     private final Cache cache;
     private final long[] ownBefore;
     private final long[] peak;
@@ -61,7 +61,7 @@ final class Transaction {
     private final List<Counter> ceilings = new ArrayList<>();
     private final List<Counter> counters = new ArrayList<>();
 
-    Transaction(Estate estate, Usage usage, Cache cache, Turn previous, Turn turn) {
+    Transaction(Estate estate, DeciderUsage usage, Cache cache, Turn previous, Turn turn) {
         this.estate = estate;
         this.usage = usage;
         this.cache = cache;
@@ -96,7 +96,7 @@ final class Transaction {
 
     /** The ID must be new, and the claims must fit. */
     Known admit(Query query, Decision.Admission admission, Claims claims) {
-        Usage.add(usage.own, claims, 1);
+        DeciderUsage.add(usage.own, claims, 1);
         for (int resource : claims.resources()) {
             peak[resource] = Math.max(peak[resource], usage.own[resource]);
         }
@@ -116,7 +116,7 @@ final class Transaction {
 
     Known end(Known held, Lease.State cause, @Nullable Actual actual) {
         Query query = requireNonNull(held.query());
-        Usage.add(usage.own, claimsOf(estate, query, (Decision.Admission) held.decision()), -1);
+        DeciderUsage.add(usage.own, claimsOf(estate, query, (Decision.Admission) held.decision()), -1);
         events.add(new Event.Release(0, time, query.id(), cause, actual));
         return write(query, held.decision(), held.state().with(cause, 0));
     }

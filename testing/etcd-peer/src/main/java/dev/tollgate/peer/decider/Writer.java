@@ -31,8 +31,8 @@ final class Writer implements AutoCloseable {
     private final Deque<Flight> flights = new ArrayDeque<>();
     private final Etcd etcd;
     private final Estate estate;
-    private final Settings settings;
-    private final Usage usage;
+    private final DeciderSettings settings;
+    private final DeciderUsage usage;
     private final Cache cache;
     private final Runnable wake;
     private Turn last;
@@ -45,7 +45,7 @@ final class Writer implements AutoCloseable {
     private long misguessed;
 
     /** Blocks until it has read all that it needs from etcd. */
-    Writer(Etcd etcd, Estate estate, Settings settings, Usage usage, Cache cache, Runnable wake) {
+    Writer(Etcd etcd, Estate estate, DeciderSettings settings, DeciderUsage usage, Cache cache, Runnable wake) {
         this.etcd = etcd;
         this.estate = estate;
         this.settings = settings;

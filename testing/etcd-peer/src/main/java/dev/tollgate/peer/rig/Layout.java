@@ -31,12 +31,12 @@ final class Layout {
     private static final int MEMBERS = 3;
 
     private final Path dir;
-    private final Tuning tuning;
+    private final PeerTuning tuning;
     private final Estate estate;
     private final List<Gate> gates = new ArrayList<>();
     private int nextPort;
 
-    Layout(Path dir, Topology topology, Tuning tuning) throws IOException {
+    Layout(Path dir, Topology topology, PeerTuning tuning) throws IOException {
         this.dir = dir;
         this.tuning = tuning;
         List<String> sites = topology.sites().stream().map(Site::name).toList();

@@ -4,7 +4,7 @@ import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Topology;
 import dev.tollgate.peer.decider.DeciderProcess;
-import dev.tollgate.peer.decider.Settings;
+import dev.tollgate.peer.decider.DeciderSettings;
 import dev.tollgate.testbed.cluster.Jvm;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import java.io.IOException;
@@ -17,13 +17,13 @@ import java.util.List;
 public final class PeerCluster implements AutoCloseable {
     private static final String DECIDER_ROLE = "replica";
 
-    private final Tuning tuning;
+    private final PeerTuning tuning;
     private final Layout layout;
     private final LocalCluster cluster;
     private final Children children;
     private final List<Node> deciders;
 
-    public PeerCluster(Path dir, Topology topology, Tuning tuning) throws IOException, InterruptedException {
+    public PeerCluster(Path dir, Topology topology, PeerTuning tuning) throws IOException, InterruptedException {
         this.tuning = tuning;
         layout = new Layout(dir, topology, tuning);
         cluster = layout.prepare();
@@ -47,7 +47,7 @@ public final class PeerCluster implements AutoCloseable {
                 .filter(node -> !node.role().equals(DECIDER_ROLE))
                 .map(Node::name)
                 .toArray(String[]::new));
-        int ops = Settings.transactionOps(
+        int ops = DeciderSettings.transactionOps(
                 tuning.batch, deciders.size(), layout.estate().resourceCount());
         EtcdCluster.start(members, ops, cluster.dir().resolve("data"), children);
         for (Node decider : deciders) {
@@ -69,7 +69,7 @@ public final class PeerCluster implements AutoCloseable {
     private void writeSettings(Node decider, EtcdCluster.Member leader) throws IOException {
         Documents.write(
                 settingsFile(decider),
-                new Settings(
+                new DeciderSettings(
                         layout.reach(decider.site(), tuning.members.get(0), leader.clients()),
                         deciders.indexOf(decider),
                         deciders.size(),

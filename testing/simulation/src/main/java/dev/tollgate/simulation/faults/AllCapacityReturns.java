@@ -24,10 +24,10 @@ final class AllCapacityReturns {
     private static final double DURATION_S = 8;
 
     private final World world;
-    private final Dice dice;
+    private final FaultDice dice;
     private final Calls calls;
 
-    AllCapacityReturns(World world, Dice dice, Calls calls) {
+    AllCapacityReturns(World world, FaultDice dice, Calls calls) {
         this.world = world;
         this.dice = dice;
         this.calls = calls;

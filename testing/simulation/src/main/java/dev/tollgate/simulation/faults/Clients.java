@@ -16,12 +16,12 @@ final class Clients {
     private static final String EARLY = "early";
 
     private final World world;
-    private final Dice dice;
+    private final FaultDice dice;
     private final Calls calls;
     private final RandomQueries queries;
     private final List<Query> sent = new ArrayList<>();
 
-    Clients(World world, Dice dice, Calls calls) {
+    Clients(World world, FaultDice dice, Calls calls) {
         this.world = world;
         this.dice = dice;
         this.calls = calls;

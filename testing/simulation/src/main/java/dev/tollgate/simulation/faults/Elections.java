@@ -13,9 +13,9 @@ final class Elections {
     private static final double TIMEOUT_CHANCE = 0.25;
 
     private final World world;
-    private final Dice dice;
+    private final FaultDice dice;
 
-    Elections(World world, Dice dice) {
+    Elections(World world, FaultDice dice) {
         this.world = world;
         this.dice = dice;
     }

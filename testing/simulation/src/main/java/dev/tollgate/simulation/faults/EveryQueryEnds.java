@@ -48,15 +48,15 @@ final class EveryQueryEnds {
         return world.groups().stream()
                 .filter(group -> !group.isStopped())
                 .map(ReplicaGroup::books)
-                .allMatch(books -> books.liveLeases() == 0
-                        && books.estate().cellCount() == world.groups().size()
-                        && Arrays.stream(books.custody().withheld()).allMatch(amount -> amount == 0)
-                        && stopped.stream().allMatch(lost -> hasTakenBack(books, lost.cell())));
+                .allMatch(view -> view.liveLeases() == 0
+                        && view.estate().cellCount() == world.groups().size()
+                        && Arrays.stream(view.custody().withheld()).allMatch(amount -> amount == 0)
+                        && stopped.stream().allMatch(lost -> hasTakenBack(view, lost.cell())));
     }
 
-    private static boolean hasTakenBack(LedgerView books, int lost) {
-        return books.fenced(lost)
-                && Arrays.stream(books.estate().ownedBy(books.cell()))
-                        .allMatch(resource -> books.loans().outstanding(resource, lost) == 0);
+    private static boolean hasTakenBack(LedgerView view, int lost) {
+        return view.fenced(lost)
+                && Arrays.stream(view.estate().ownedBy(view.cell()))
+                        .allMatch(resource -> view.loans().outstanding(resource, lost) == 0);
     }
 }

@@ -21,13 +21,13 @@ import java.util.stream.IntStream;
 final class LongOutage {
     private final World world;
     private final Scheduler scheduler;
-    private final Dice dice;
+    private final FaultDice dice;
     private final Calls calls;
     private final Elections elections;
     private long endsAt;
     private int count;
 
-    LongOutage(World world, Dice dice, Calls calls, Elections elections) {
+    LongOutage(World world, FaultDice dice, Calls calls, Elections elections) {
         this.world = world;
         this.dice = dice;
         this.calls = calls;

@@ -17,12 +17,12 @@ final class LostDisks {
     private static final int RESENDS = 5;
 
     private final World world;
-    private final Dice dice;
+    private final FaultDice dice;
     private final Elections elections;
     private final ReplicaGroup victim;
     private Snapshot backup;
 
-    LostDisks(World world, Dice dice, Elections elections, long faultsEndAt) {
+    LostDisks(World world, FaultDice dice, Elections elections, long faultsEndAt) {
         this.world = world;
         this.dice = dice;
         this.elections = elections;

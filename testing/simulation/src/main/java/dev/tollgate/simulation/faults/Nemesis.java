@@ -1,13 +1,13 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.admission.Agent;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Link;
 import dev.tollgate.replay.world.LeaderProcess;
-import dev.tollgate.replay.world.Network;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.SimulatedNetwork;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
 import java.util.List;
@@ -22,13 +22,13 @@ final class Nemesis implements Watcher {
 
     private final World world;
     private final Scheduler scheduler;
-    private final Network network;
-    private final Dice dice;
+    private final SimulatedNetwork network;
+    private final FaultDice dice;
     private final Elections elections;
     private final long endsAt;
     private @Nullable Consumer<LeaderProcess> ambush;
 
-    Nemesis(World world, Dice dice, Elections elections, long endsAt) {
+    Nemesis(World world, FaultDice dice, Elections elections, long endsAt) {
         this.world = world;
         this.dice = dice;
         this.elections = elections;

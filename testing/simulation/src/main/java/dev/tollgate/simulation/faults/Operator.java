@@ -26,7 +26,7 @@ final class Operator {
     private static final long LOOK_EVERY = 300 * Scheduler.MILLISECOND;
 
     private final World world;
-    private final Dice dice;
+    private final FaultDice dice;
     private final Calls calls;
     private final RandomEstate estates;
     private final Consumer<Estate> announce;
@@ -35,7 +35,7 @@ final class Operator {
     private int cellsNamed;
 
     /** Each version is announced as soon as one cell has acknowledged it, though it may yet be lost with that cell. */
-    Operator(World world, Dice dice, Calls calls, RandomEstate estates, Consumer<Estate> announce) {
+    Operator(World world, FaultDice dice, Calls calls, RandomEstate estates, Consumer<Estate> announce) {
         this.world = world;
         this.dice = dice;
         this.calls = calls;
@@ -64,12 +64,12 @@ final class Operator {
     /** Shrinks the sites that are on loan, and soon has their owner fall silent while traffic goes on. */
     void squeeze(Nemesis nemesis, Runnable traffic) {
         ReplicaGroup owner = dice.pick(running());
-        LedgerView books = owner.books();
+        LedgerView view = owner.books();
         Predicate<Site> onLoan = site -> {
-            int resource = books.estate().resourceIndex(site.name());
+            int resource = view.estate().resourceIndex(site.name());
             return resource != Estate.NONE
-                    && books.estate().resource(resource).owner() == owner.cell()
-                    && books.loans().outstanding(resource) > 0;
+                    && view.estate().resource(resource).owner() == owner.cell()
+                    && view.loans().outstanding(resource) > 0;
         };
         amend(topology -> estates.shrunk(topology, onLoan));
         calls.plan(world.scheduler().now() + dice.span(0.1, 0.8), () -> {

@@ -24,12 +24,12 @@ final class RandomEstate {
 
     private static final int MOST_SITES = 12;
 
-    private final Dice dice;
+    private final FaultDice dice;
     private final List<Site> sites = new ArrayList<>();
     private final List<Link> links = new ArrayList<>();
     private final ClusterConfig founding;
 
-    RandomEstate(Dice dice) {
+    RandomEstate(FaultDice dice) {
         this.dice = dice;
         int founded = dice.between(1, dice.chance(0.2) ? MOST_SITES : 6);
         int regions = dice.between(1, 3);

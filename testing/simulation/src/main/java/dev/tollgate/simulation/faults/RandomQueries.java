@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 final class RandomQueries {
     static final int LONGEST_LEASE_S = 75;
 
-    private final Dice dice;
+    private final FaultDice dice;
     /** The share of numbers that are drawn from the whole of their valid range. */
     private final double oddShare;
 
-    RandomQueries(Dice dice) {
+    RandomQueries(FaultDice dice) {
         this.dice = dice;
         oddShare = dice.chance(0.2) ? dice.scale(0.01, 0.5) : 0;
     }

@@ -1,17 +1,17 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.replay.world.Network;
 import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.SimulatedNetwork;
 
 /** Loses, repeats, delays and so reorders messages, at rates that each seed draws for itself. */
-final class RoughWeather implements Network.Weather {
+final class RoughWeather implements SimulatedNetwork.Weather {
     private final Scheduler scheduler;
-    private final Dice dice;
+    private final FaultDice dice;
     private final double loss;
     private final double repetition;
     private final double lateness;
 
-    RoughWeather(Scheduler scheduler, Dice dice) {
+    RoughWeather(Scheduler scheduler, FaultDice dice) {
         this.scheduler = scheduler;
         this.dice = dice;
         loss = dice.scale(0.001, 0.3);

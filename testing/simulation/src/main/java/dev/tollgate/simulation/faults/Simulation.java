@@ -21,7 +21,7 @@ public final class Simulation {
     /** The counts say how often each kind of thing happened. */
     public record Result(long fingerprint, Map<String, Long> counts) {}
 
-    private final Dice dice;
+    private final FaultDice dice;
     private final RandomEstate estate;
     private final World world;
     private final Scheduler scheduler;
@@ -39,7 +39,7 @@ public final class Simulation {
     /** The second is the chance of an outage that outlasts the loans' term, which takes several times as long to run. */
     Simulation(long seed, double longOutages) {
         this.longOutages = longOutages;
-        dice = new Dice(seed);
+        dice = new FaultDice(seed);
         estate = new RandomEstate(dice);
         world = new World(estate.built(), Policies.named(dice.chance(0.7) ? Policies.DEFAULT : "cheapest"));
         scheduler = world.scheduler();

@@ -14,11 +14,11 @@ final class Holdings {
     private Holdings() {}
 
     /** By resource name, under the charter that its cell had at the time. */
-    static Map<String, Long> of(Event.Admit admit, ClusterConfig charter) {
+    static Map<String, Long> of(Event.Admit admit, ClusterConfig config) {
         Placement.Reserved reserved = admit.decision().placement().reserved();
         Map<String, Long> held = new TreeMap<>(reserved.millicores());
         held.putAll(reserved.kbps());
-        charter.topology().tenants().stream()
+        config.topology().tenants().stream()
                 .filter(limit -> limit.name().equals(admit.query().tenant()) || isForOthers(limit))
                 .min(Comparator.comparing(Holdings::isForOthers))
                 .ifPresent(limit -> {

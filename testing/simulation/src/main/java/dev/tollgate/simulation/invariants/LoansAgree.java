@@ -21,9 +21,9 @@ public final class LoansAgree implements Invariant {
     }
 
     @Override
-    public void told(LeaderProcess leader, int cell, Message.Gossip news) {
-        if (isNegative(news.asOwner().usedByOthers())
-                || isNegative(news.asBorrower().need())) {
+    public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
+        if (isNegative(gossip.asOwner().usedByOthers())
+                || isNegative(gossip.asBorrower().need())) {
             throw new Violation(this, "cell " + leader.cell() + " reckons with less than nothing");
         }
     }

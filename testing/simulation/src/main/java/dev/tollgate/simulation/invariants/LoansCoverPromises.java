@@ -71,8 +71,8 @@ public final class LoansCoverPromises implements Invariant {
                     .filter(other -> other.cell == held.cell && other.until > now)
                     .mapToLong(other -> other.claims.amountOf(resource))
                     .sum();
-            LedgerView books = owner.books();
-            long out = books.loans().outstanding(resource, held.cell);
+            LedgerView view = owner.books();
+            long out = view.loans().outstanding(resource, held.cell);
             if (promised > out) {
                 throw new Violation(
                         this,
@@ -80,7 +80,7 @@ public final class LoansCoverPromises implements Invariant {
                                 .formatted(
                                         held.cell,
                                         promised,
-                                        books.estate().resource(resource).name(),
+                                        view.estate().resource(resource).name(),
                                         out));
             }
         }

@@ -50,8 +50,8 @@ public final class NeverOverbooked implements Invariant {
     }
 
     @Override
-    public void told(LeaderProcess leader, int cell, Message.Gossip news) {
-        versionTold.put(leader, news.charterVersion());
+    public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
+        versionTold.put(leader, gossip.charterVersion());
     }
 
     @Override
@@ -153,13 +153,13 @@ public final class NeverOverbooked implements Invariant {
                         > world.scheduler().now()) {
             return false;
         }
-        LedgerView books = world.group(admission.cell).books();
+        LedgerView view = world.group(admission.cell).books();
         return Arrays.stream(claims.getOrDefault(admission.id, Claims.NONE).resources())
-                .filter(index -> index < books.estate().resourceCount())
-                .mapToObj(books.estate()::resource)
+                .filter(index -> index < view.estate().resourceCount())
+                .mapToObj(view.estate()::resource)
                 .filter(held -> held.name().equals(resource) || held.name().endsWith("/" + resource))
                 .anyMatch(held -> writeOffs.getOrDefault(List.of(held.owner(), admission.cell), 0L)
-                        > books.loans().terms().lapsesHeardFrom(held.owner()));
+                        > view.loans().terms().lapsesHeardFrom(held.owner()));
     }
 
     /** A stopped cell releases nothing, but its holders cannot renew, and so must stop. */

@@ -49,7 +49,7 @@ public final class OneConfigPerVersion implements Invariant {
         return world.groups().stream()
                 .filter(group -> !group.isStopped())
                 .map(ReplicaGroup::books)
-                .map(books -> books.estate().charter())
+                .map(view -> view.estate().charter())
                 .toList();
     }
 }

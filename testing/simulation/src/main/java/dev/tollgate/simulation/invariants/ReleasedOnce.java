@@ -42,25 +42,25 @@ public final class ReleasedOnce implements Invariant {
 
     @Override
     public void committed(int cell, Applied applied) {
-        LedgerView books = applied.books();
+        LedgerView view = applied.books();
         long[] expected = requireNonNull(reserved.get(cell));
-        for (int index = 0; index < Math.max(expected.length, books.reserved().length); index++) {
-            if (books.reserved()[index] != expected[index] && !isExcused(books, index, expected)) {
-                String name = books.estate().resource(index).name();
+        for (int index = 0; index < Math.max(expected.length, view.reserved().length); index++) {
+            if (view.reserved()[index] != expected[index] && !isExcused(view, index, expected)) {
+                String name = view.estate().resource(index).name();
                 throw new Violation(this, "the books of cell " + cell + " differ from its live admissions on " + name);
             }
         }
     }
 
     /** A bill outlives its lease. Events do not say which pool gave a site's cores, but none can have given more than all. */
-    private static boolean isExcused(LedgerView books, int index, long[] expected) {
-        Resource resource = books.estate().resource(index);
+    private static boolean isExcused(LedgerView view, int index, long[] expected) {
+        Resource resource = view.estate().resource(index);
         long atItsSite = IntStream.range(0, expected.length)
-                .filter(other -> books.estate().resource(other).kind() == Resource.Kind.COMPUTE
-                        && books.estate().resource(other).from() == resource.from())
+                .filter(other -> view.estate().resource(other).kind() == Resource.Kind.COMPUTE
+                        && view.estate().resource(other).from() == resource.from())
                 .mapToLong(other -> expected[other])
                 .sum();
-        return resource.isBudget() || (resource.isPool() && books.reserved()[index] <= atItsSite);
+        return resource.isBudget() || (resource.isPool() && view.reserved()[index] <= atItsSite);
     }
 
     private void add(int cell, Map<Integer, Long> held, int sign) {

@@ -49,12 +49,12 @@ final class PlantedBugs {
     static Tampering inCounters(Function<Message.Gossip, long[]> counters, long factor) {
         return new Tampering() {
             @Override
-            public Message.Gossip said(Message.Gossip news) {
-                long[] told = counters.apply(news);
+            public Message.Gossip said(Message.Gossip gossip) {
+                long[] told = counters.apply(gossip);
                 for (int line = 0; line < told.length; line++) {
                     told[line] *= factor;
                 }
-                return news;
+                return gossip;
             }
         };
     }
@@ -74,18 +74,18 @@ final class PlantedBugs {
     static Tampering inStatus(UnaryOperator<Message.Status> bug) {
         return new Tampering() {
             @Override
-            public Message.Gossip said(Message.Gossip news) {
+            public Message.Gossip said(Message.Gossip gossip) {
                 return new Message.Gossip(
-                        news.cell(),
-                        news.epoch(),
-                        news.stamp(),
-                        news.charterVersion(),
-                        news.charter(),
-                        news.fencedCells(),
-                        news.asOwner(),
-                        news.asBorrower(),
-                        news.prices(),
-                        bug.apply(news.status()));
+                        gossip.cell(),
+                        gossip.epoch(),
+                        gossip.stamp(),
+                        gossip.charterVersion(),
+                        gossip.charter(),
+                        gossip.fencedCells(),
+                        gossip.asOwner(),
+                        gossip.asBorrower(),
+                        gossip.prices(),
+                        bug.apply(gossip.status()));
             }
         };
     }
@@ -106,11 +106,11 @@ final class PlantedBugs {
     static Tampering hidingWhatDrains() {
         return new Tampering() {
             @Override
-            public Message.Gossip said(Message.Gossip news) {
-                if (news.asOwner().draining() != null) {
-                    Arrays.fill(news.asOwner().draining(), Integer.MAX_VALUE);
+            public Message.Gossip said(Message.Gossip gossip) {
+                if (gossip.asOwner().draining() != null) {
+                    Arrays.fill(gossip.asOwner().draining(), Integer.MAX_VALUE);
                 }
-                return news;
+                return gossip;
             }
         };
     }
@@ -120,16 +120,16 @@ final class PlantedBugs {
         int[] seen = {0};
         return inEntries(entry -> {
             if (entry instanceof Entry.Amend amend && seen[0]++ % 2 == 1) {
-                ClusterConfig charter = amend.charter();
+                ClusterConfig config = amend.charter();
                 Topology other = new Topology(
-                        charter.topology().sites(), charter.topology().links());
+                        config.topology().sites(), config.topology().links());
                 return new Entry.Amend(new ClusterConfig(
-                        charter.version(),
+                        config.version(),
                         other,
-                        charter.cells(),
-                        charter.resources(),
-                        charter.featureLevel(),
-                        charter.ownership()));
+                        config.cells(),
+                        config.resources(),
+                        config.featureLevel(),
+                        config.ownership()));
             }
             return entry;
         });

@@ -8,9 +8,9 @@ import static dev.tollgate.simulation.faults.PlantedBugs.inRestoredLeases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.admission.Agent;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.TermRequest;
@@ -41,8 +41,9 @@ import org.junit.jupiter.api.Test;
 class PlantedBugsTest {
     @Test
     void aBorrowerThatIsToldOfTwiceItsLoan() {
-        assertCaught(NeverOverbooked.class, inCounters(news -> news.asOwner().lent(), 2));
-        assertCaught(LoansAgree.class, inCounters(news -> news.asOwner().lent(), 2));
+        assertCaught(
+                NeverOverbooked.class, inCounters(gossip -> gossip.asOwner().lent(), 2));
+        assertCaught(LoansAgree.class, inCounters(gossip -> gossip.asOwner().lent(), 2));
     }
 
     @Test
@@ -82,7 +83,8 @@ class PlantedBugsTest {
     @Test
     void returnsThatAreNeverTold() {
         assertCaught(
-                AllCapacityReturns.class, inCounters(news -> news.asBorrower().returned(), 0));
+                AllCapacityReturns.class,
+                inCounters(gossip -> gossip.asBorrower().returned(), 0));
     }
 
     @Test
@@ -122,7 +124,7 @@ class PlantedBugsTest {
 
     @Test
     void aFormerOwnerThatSaysThatNothingIsInUse() {
-        assertCaught(NeverOverbooked.class, inCounters(news -> news.status().formerUse(), 0));
+        assertCaught(NeverOverbooked.class, inCounters(gossip -> gossip.status().formerUse(), 0));
     }
 
     @Test

@@ -23,7 +23,7 @@ import java.util.List;
 final class Stage {
     record Admitted(long at, Event.Admit event) {}
 
-    final Dice dice;
+    final FaultDice dice;
     final Estate estate;
     final World world;
     final Scheduler scheduler;
@@ -37,9 +37,9 @@ final class Stage {
     }
 
     Stage(Topology topology, int cells, long seed) {
-        dice = new Dice(seed);
-        ClusterConfig charter = ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
-        estate = new Estate(charter);
+        dice = new FaultDice(seed);
+        ClusterConfig config = ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
+        estate = new Estate(config);
         world = new World(estate, Policies.named(Policies.DEFAULT));
         scheduler = world.scheduler();
         calls = new Calls(world);
@@ -53,7 +53,7 @@ final class Stage {
                 }
             }
         });
-        world.found(charter, new Watchers(watchers));
+        world.found(config, new Watchers(watchers));
         new Elections(world, dice).start();
     }
 

@@ -46,14 +46,13 @@ final class Past {
     }
 
     /** It takes up what an earlier call left in the folder. */
-    static Past make(Trial trial, ClusterConfig charter, Path folder) throws IOException {
+    static Past make(Trial trial, ClusterConfig config, Path folder) throws IOException {
         DataFolder data = new DataFolder(
                 folder.resolve("stored-" + trial.stored),
-                Identity.of(charter, charter.cells().get(0).name()));
+                Identity.of(config, config.cells().get(0).name()));
         try (Closeable claim = data.claim()) {
             Checkpoint made = new Checkpoints(data).latest();
-            return new Past(
-                    made != null ? made : fill(data, charter, samples(trial, charter.topology()), trial.stored));
+            return new Past(made != null ? made : fill(data, config, samples(trial, config.topology()), trial.stored));
         }
     }
 
@@ -95,10 +94,10 @@ final class Past {
         return samples;
     }
 
-    private static Checkpoint fill(DataFolder data, ClusterConfig charter, List<Sample> samples, long count)
+    private static Checkpoint fill(DataFolder data, ClusterConfig config, List<Sample> samples, long count)
             throws IOException {
         try (DiskHistory history = new DiskHistory(data.scratch().resolve("history"), null, fault -> {})) {
-            history.append(new Event.Amend(1, Instant.EPOCH, charter));
+            history.append(new Event.Amend(1, Instant.EPOCH, config));
             for (long first = 0; first < count; first += PAGE) {
                 LongStream.range(first, Math.min(count, first + PAGE))
                         .parallel()
@@ -107,9 +106,9 @@ final class Past {
                         .forEach(events -> events.forEach(history::append));
                 history.endBatch();
             }
-            Snapshot empty = Snapshot.founding(charter, 0);
+            Snapshot empty = Snapshot.founding(config, 0);
             Snapshot ledger = new Snapshot(
-                    charter,
+                    config,
                     0,
                     empty.epoch(),
                     0,

@@ -55,11 +55,11 @@ record Plan(
     }
 
     static Plan found(Topology topology, Options options) {
-        ClusterConfig charter = options.founding().charter(topology);
+        ClusterConfig config = options.founding().charter(topology);
         return new Plan(
                         UUID.randomUUID().toString(),
-                        charter,
-                        charter,
+                        config,
+                        config,
                         1,
                         0,
                         WanConfig.DEFAULT_BULK_SCALE,

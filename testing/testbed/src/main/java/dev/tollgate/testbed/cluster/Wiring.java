@@ -3,8 +3,8 @@ package dev.tollgate.testbed.cluster;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.Estate;
-import dev.tollgate.testbed.wan.Addresses;
 import dev.tollgate.testbed.wan.Gate;
+import dev.tollgate.testbed.wan.WanAddresses;
 import dev.tollgate.testbed.wan.WanConfig;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Listen;
@@ -152,7 +152,7 @@ final class Wiring {
             case BULK -> 3;
         };
         return "127." + (1 + site / 256) + "." + site % 256 + "." + kind + ":"
-                + Addresses.parse(crossing.target()).getPort();
+                + WanAddresses.parse(crossing.target()).getPort();
     }
 
     private String nextAddress() {

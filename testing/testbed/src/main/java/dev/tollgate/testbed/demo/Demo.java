@@ -72,13 +72,13 @@ public final class Demo {
     }
 
     private LoadReport show(LocalCluster cluster) throws IOException, InterruptedException {
-        ClusterConfig charter = cluster.charter();
+        ClusterConfig config = cluster.charter();
         say.accept("Starting %d sites in %d cells of %d replicas, with a worker each, joined by %d emulated links."
                 .formatted(
-                        charter.topology().sites().size(),
-                        charter.cells().size(),
+                        config.topology().sites().size(),
+                        config.cells().size(),
                         replicas,
-                        charter.topology().links().size()));
+                        config.topology().links().size()));
         cluster.hostWorkersIfCramped();
         cluster.start(say);
         say.accept("Sending %,.0f queries a minute for %.0f s. Watch at %s"

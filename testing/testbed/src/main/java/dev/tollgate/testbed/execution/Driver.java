@@ -38,7 +38,7 @@ public final class Driver implements Runner, AutoCloseable {
     private final @Nullable Tls tls;
     private final EventLoops loops;
     private final Executor loop;
-    private final Crew crew;
+    private final WorkerPool pool;
     private final Scorecard scorecard;
     private final LinkMeter meter;
     private final Map<String, Run> runs = new HashMap<>();
@@ -54,13 +54,13 @@ public final class Driver implements Runner, AutoCloseable {
         loops = new EventLoops();
         Context context = loops.next();
         loop = task -> context.runOnContext(ignored -> task.run());
-        crew = new Crew(
+        pool = new WorkerPool(
                 floor.workers(),
                 new Mesh<>(loops, tls, Note.class, (note, from) -> loop.execute(() -> hear(note, from))));
         scorecard = new Scorecard(floor.scale());
         meter = new LinkMeter(floor.wan());
         loop.execute(() -> {
-            loops.vertx().setPeriodic(1, GREET_MS, timer -> crew.greet());
+            loops.vertx().setPeriodic(1, GREET_MS, timer -> pool.greet());
             loops.vertx()
                     .setPeriodic(WATCH_MS, timer -> List.copyOf(runs.values()).forEach(Run::watch));
         });
@@ -79,7 +79,7 @@ public final class Driver implements Runner, AutoCloseable {
     /** The work runs for as long as {@code lease} says that it may. Cancelling the result stops it. */
     CompletableFuture<Optional<Actual>> run(
             TraceLine line, Placement placement, Supplier<Duration> lease, BooleanSupplier leaseLost) {
-        Run run = new Run(line, placement, lease, new Assignment(line, crew, floor.scale()), scorecard);
+        Run run = new Run(line, placement, lease, new WorkAssignment(line, pool, floor.scale()), scorecard);
         loop.execute(() -> {
             runs.put(run.key, run);
             run.start();
@@ -119,13 +119,13 @@ public final class Driver implements Runner, AutoCloseable {
     private void muster() throws IOException {
         try {
             Poll.until(
-                    MUSTER, () -> onLoop(crew::usableCount) == floor.workers().size());
+                    MUSTER, () -> onLoop(pool::usableCount) == floor.workers().size());
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
             close();
             throw new InterruptedIOException("stopped while waiting for the workers");
         }
-        if (onLoop(crew::usableCount) == 0) {
+        if (onLoop(pool::usableCount) == 0) {
             close();
             throw new IOException("no worker answers. Check that they run, and that this machine reaches their ports.");
         }
@@ -133,7 +133,7 @@ public final class Driver implements Runner, AutoCloseable {
 
     private void hear(Note note, Connection<Note> from) {
         if (note instanceof Note.Heartbeat heartbeat) {
-            crew.hear(heartbeat, from);
+            pool.hear(heartbeat, from);
         } else if (note instanceof Note.Progress progress) {
             Run run = runs.get(progress.job());
             if (run != null) {

@@ -29,7 +29,7 @@ final class Run {
     private final TraceLine line;
     private final Placement placement;
     private final Supplier<Duration> lease;
-    private final Assignment assignment;
+    private final WorkAssignment assignment;
     private final Receipts receipts;
     private final Scorecard scorecard;
     private long deadlineMs;
@@ -38,7 +38,7 @@ final class Run {
     private @Nullable String symptom;
     private long symptomAtMs;
 
-    Run(TraceLine line, Placement placement, Supplier<Duration> lease, Assignment assignment, Scorecard scorecard) {
+    Run(TraceLine line, Placement placement, Supplier<Duration> lease, WorkAssignment assignment, Scorecard scorecard) {
         this.line = line;
         this.placement = placement;
         this.lease = lease;
@@ -65,7 +65,7 @@ final class Run {
         }
         deadlineMs = leaseEndMs();
         assignment.forEachJob(
-                key, (hand, job) -> hand.connection.send(new Note.Start(job, hand.onItsClock(deadlineMs))));
+                key, (worker, job) -> worker.connection.send(new Note.Start(job, worker.onItsClock(deadlineMs))));
     }
 
     /** Notices a lost worker, and passes a renewal on. */
@@ -77,7 +77,9 @@ final class Run {
             fail(symptom);
         } else if (!ended && renewedMs - deadlineMs > Math.max(1, (deadlineMs - Monotonic.millis()) / WORTH_TELLING)) {
             deadlineMs = renewedMs;
-            assignment.hands().forEach(hand -> hand.connection.send(new Note.Extend(key, hand.onItsClock(renewedMs))));
+            assignment
+                    .hands()
+                    .forEach(worker -> worker.connection.send(new Note.Extend(key, worker.onItsClock(renewedMs))));
         }
     }
 
@@ -134,7 +136,7 @@ final class Run {
             return false;
         }
         ended = true;
-        assignment.hands().forEach(hand -> hand.connection.send(new Note.Stop(key)));
+        assignment.hands().forEach(worker -> worker.connection.send(new Note.Stop(key)));
         assignment.release();
         double durationS = line.query().durationS();
         scorecard.moved(placement, whole ? durationS : Math.min(durationS, elapsedS()), receipts);
@@ -142,7 +144,7 @@ final class Run {
     }
 
     private boolean lostAWorker() {
-        return assignment.hands().stream().anyMatch(hand -> hand.connection.closed());
+        return assignment.hands().stream().anyMatch(worker -> worker.connection.closed());
     }
 
     private long leaseEndMs() {

@@ -35,7 +35,7 @@ final class Crowd implements AutoCloseable {
     /** Worth more than any price. */
     static final double PRICELESS = 1e9;
 
-    final Calls calls = new Calls();
+    final ScenarioCalls calls = new ScenarioCalls();
 
     private final Conditions conditions;
     private final SiteClients bySite;

@@ -39,7 +39,7 @@ final class Stage {
     final LocalCluster cluster;
     final Crowd crowd;
     final TollgateClient operator;
-    final Verdict verdict;
+    final ScenarioVerdict verdict;
     final Random random;
     final Disks disks;
     final Saboteur saboteur;
@@ -51,7 +51,8 @@ final class Stage {
     private final long startUs = ClientClock.micros();
     private final AtomicLong ids = new AtomicLong();
 
-    Stage(LocalCluster cluster, Crowd crowd, TollgateClient operator, Verdict verdict, long seed) throws IOException {
+    Stage(LocalCluster cluster, Crowd crowd, TollgateClient operator, ScenarioVerdict verdict, long seed)
+            throws IOException {
         this.cluster = cluster;
         this.crowd = crowd;
         this.operator = operator;

@@ -42,7 +42,7 @@ public final class Load {
             history.checkAccess();
             Topology topology = BlockingClient.await(reader.topology()).topology();
             FreshIds ids = new FreshIds(reader, options.idTag);
-            Tally tally;
+            LoadTally tally;
             try (Evidence recorder = new Evidence(audit, options.record);
                     SiteClients clients =
                             new SiteClients(topology, options.targets, options.client.withRecorder(recorder))) {
@@ -53,7 +53,7 @@ public final class Load {
         }
     }
 
-    private Tally drive(Iterator<TraceLine> trace, SiteClients clients, FreshIds ids) {
+    private LoadTally drive(Iterator<TraceLine> trace, SiteClients clients, FreshIds ids) {
         TraceLine line = trace.hasNext() ? trace.next() : null;
         if (line != null) {
             connect(clients, line.query());
@@ -92,7 +92,7 @@ public final class Load {
 
     /** The part of a load that is timed. */
     private final class Run {
-        final Tally tally = new Tally(options);
+        final LoadTally tally = new LoadTally(options);
         final Traffic traffic;
         private long nextProgressUs = tally.startUs() + PROGRESS_US;
 

@@ -27,14 +27,14 @@ final class Traffic {
 
     private final SiteClients clients;
     private final LoadOptions options;
-    private final Tally tally;
+    private final LoadTally tally;
     private final Set<String> undecided = ConcurrentHashMap.newKeySet();
     private final Map<Reservation, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
     private final AtomicInteger open = new AtomicInteger();
 
-    Traffic(SiteClients clients, LoadOptions options, Tally tally) {
+    Traffic(SiteClients clients, LoadOptions options, LoadTally tally) {
         this.clients = clients;
         this.options = options;
         this.tally = tally;

@@ -19,13 +19,13 @@ import java.util.function.UnaryOperator;
 /** The proxy. One thread owns all its state, and its methods may be called from any other. */
 public final class Emulator implements AutoCloseable {
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private final Alarms alarms = new Alarms(loop);
-    private final Set<Connection> connections = new HashSet<>();
-    private final Network network;
+    private final WanAlarms alarms = new WanAlarms(loop);
+    private final Set<WanConnection> connections = new HashSet<>();
+    private final WanNetwork network;
 
     /** Returns once every gate listens. */
     public Emulator(WanConfig config) throws IOException {
-        network = new Network(config.topology(), config.bulkScale());
+        network = new WanNetwork(config.topology(), config.bulkScale());
         for (Gate gate : config.gates()) {
             ChannelFuture bound = listen(gate).awaitUninterruptibly();
             if (!bound.isSuccess()) {
@@ -43,7 +43,7 @@ public final class Emulator implements AutoCloseable {
     public Cuts changeCuts(UnaryOperator<Cuts> change) {
         return onLoop(() -> {
             network.setCuts(change.apply(network.cuts()));
-            connections.forEach(Connection::cutsChanged);
+            connections.forEach(WanConnection::cutsChanged);
             return network.cuts();
         });
     }
@@ -69,12 +69,12 @@ public final class Emulator implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel caller) {
-                        Connection connection = new Connection(gate, caller, network, alarms);
+                        WanConnection connection = new WanConnection(gate, caller, network, alarms);
                         connections.add(connection);
                         connection.open(() -> connections.remove(connection));
                     }
                 })
-                .bind(Addresses.parse(gate.listen()));
+                .bind(WanAddresses.parse(gate.listen()));
     }
 
     private <T> T onLoop(Callable<T> task) {

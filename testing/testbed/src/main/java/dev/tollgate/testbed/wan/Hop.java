@@ -10,8 +10,8 @@ final class Hop {
     final String from;
     final String to;
     final long delayNanos;
-    private final Lane control;
-    private final Lane bulk;
+    private final LinkLane control;
+    private final LinkLane bulk;
     private boolean cut;
 
     Hop(String from, String to, Link link, double bulkScale) {
@@ -19,15 +19,15 @@ final class Hop {
         this.to = to;
         delayNanos = Math.round(link.rttMs() * 1e6 / 2);
         double bytesPerSecond = link.gbps() * 1e9 / 8;
-        bulk = new Lane(bytesPerSecond * Math.min(1 / bulkScale, 1 - LEAST_CONTROL_SHARE));
-        control = new Lane(bytesPerSecond - bulk.bytesPerSecond());
+        bulk = new LinkLane(bytesPerSecond * Math.min(1 / bulkScale, 1 - LEAST_CONTROL_SHARE));
+        control = new LinkLane(bytesPerSecond - bulk.bytesPerSecond());
     }
 
     String name() {
         return Resource.linkName(from, to);
     }
 
-    Lane lane(Gate.Kind kind) {
+    LinkLane lane(Gate.Kind kind) {
         return kind == Gate.Kind.BULK ? bulk : control;
     }
 

@@ -13,14 +13,14 @@ final class Pipe {
     private static final long NO_ALARM = Long.MAX_VALUE;
 
     private final Gate.Kind kind;
-    private final Supplier<@Nullable Route> routes;
-    private final Alarms alarms;
+    private final Supplier<@Nullable WanRoute> routes;
+    private final WanAlarms alarms;
     private final Queue<Segment> segments = new ArrayDeque<>();
     private long alarmNanos = NO_ALARM;
     private long sentAtNanos = System.nanoTime();
     private long heldUntilNanos = sentAtNanos;
 
-    Pipe(Gate.Kind kind, Supplier<@Nullable Route> routes, Alarms alarms) {
+    Pipe(Gate.Kind kind, Supplier<@Nullable WanRoute> routes, WanAlarms alarms) {
         this.kind = kind;
         this.routes = routes;
         this.alarms = alarms;
@@ -36,7 +36,7 @@ final class Pipe {
 
     /** Nothing more leaves for one round trip, as while TCP opens a connection. */
     void holdForHandshake() {
-        Route route = routes.get();
+        WanRoute route = routes.get();
         if (route != null) {
             heldUntilNanos = System.nanoTime() + 2 * route.delayNanos();
         }
@@ -63,7 +63,7 @@ final class Pipe {
     }
 
     private void launch(Segment segment) {
-        Route route = routes.get();
+        WanRoute route = routes.get();
         segment.route = route;
         if (route != null) {
             sentAtNanos = route.send(kind, segment.bytes, System.nanoTime());
@@ -96,7 +96,7 @@ final class Pipe {
 
         /** Null while no route can carry it. */
         @Nullable
-        Route route;
+        WanRoute route;
 
         long dueNanos;
 

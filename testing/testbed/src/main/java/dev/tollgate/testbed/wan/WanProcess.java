@@ -25,7 +25,7 @@ public final class WanProcess {
     /** Serves until the process ends. */
     public static void start(Path configFile) throws IOException {
         WanProcess process = new WanProcess(Documents.read(configFile, WanConfig.class));
-        HttpServer server = HttpServer.create(Addresses.parse(process.address), 0);
+        HttpServer server = HttpServer.create(WanAddresses.parse(process.address), 0);
         server.createContext("/", process::serve);
         server.start();
     }

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NetworkTest {
-    private final Network network = new Network(
+    private final WanNetwork network = new WanNetwork(
             new Topology(
                     Stream.of("a", "b", "apart")
                             .map(name -> new Site(name, "r", 1, 1))

@@ -36,7 +36,7 @@ final class Triangle implements AutoCloseable {
     Socket connect(Gate.Kind kind) throws IOException {
         Socket socket = new Socket();
         socket.setTcpNoDelay(true);
-        socket.connect(Addresses.parse(address(kind)));
+        socket.connect(WanAddresses.parse(address(kind)));
         return socket;
     }
 

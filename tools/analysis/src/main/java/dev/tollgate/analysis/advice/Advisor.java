@@ -41,7 +41,7 @@ public final class Advisor {
     private final List<TraceLine> trace;
     private final double spanS;
     private final double usdWeight;
-    private final List<Trial> rounds = new ArrayList<>();
+    private final List<CopiesTrial> rounds = new ArrayList<>();
 
     /** The disk is that for copies, at each site. */
     public Advisor(
@@ -75,7 +75,7 @@ public final class Advisor {
         List<PricedTask> priced = List.of();
         List<Chosen> chosen = List.of();
         for (int round = 1; round <= ROUNDS; round++) {
-            Trial trial = trial(List.of(round == 1 ? catalog : with(chosen)));
+            CopiesTrial trial = trial(List.of(round == 1 ? catalog : with(chosen)));
             rounds.add(trial);
             progress.accept("Round %d of %d: %.3f%% refused with %,d copies"
                     .formatted(
@@ -92,17 +92,17 @@ public final class Advisor {
         for (int part = 0; part < PARTS; part++) {
             byOtherParts.add(with(selectWithout(priced, part)));
         }
-        List<Trial> checks = Stream.of(List.of(with(chosen)), byOtherParts)
+        List<CopiesTrial> checks = Stream.of(List.of(with(chosen)), byOtherParts)
                 .parallel()
                 .map(this::trial)
                 .toList();
-        return new Findings(graph, catalog, trace, spanS, usdWeight)
+        return new AdviceFindings(graph, catalog, trace, spanS, usdWeight)
                 .advice(chosen, rounds.get(0), checks.get(0), checks.get(1));
     }
 
     /** Each task meets the prices of one of the rounds, and the later ones more often. */
     private List<PricedTask> price(List<Task> tasks, Random random) {
-        record Draw(Task task, Trial round) {}
+        record Draw(Task task, CopiesTrial round) {}
         List<Draw> draws = new ArrayList<>();
         for (Task task : Task.sample(tasks, Math.min(MOST_TASKS, MOST_TASKS_BY_SITES / graph.sites), random)) {
             int round = 0;
@@ -148,8 +148,8 @@ public final class Advisor {
         return (round == 0 ? FIRST_ROUND_WEIGHT : round) / total;
     }
 
-    private Trial trial(List<Catalog> catalogs) {
-        return new Trial(topology, trace, options, catalogs);
+    private CopiesTrial trial(List<Catalog> catalogs) {
+        return new CopiesTrial(topology, trace, options, catalogs);
     }
 
     private Catalog with(List<Chosen> chosen) {

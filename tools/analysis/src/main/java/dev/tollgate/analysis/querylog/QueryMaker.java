@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param singleSite whether all of a query's work must run at one site
  */
 public record QueryMaker(
-        Catalog catalog, Teams teams, @Nullable String resultSite, boolean singleSite, double maxWaitS) {
+        Catalog catalog, TeamsFile teams, @Nullable String resultSite, boolean singleSite, double maxWaitS) {
     /** Logs round short times to zero, and the query's rates are found by dividing by its time. */
     private static final double UNTIMED_S = 1;
 

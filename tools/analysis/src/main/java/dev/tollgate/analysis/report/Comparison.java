@@ -34,7 +34,7 @@ public final class Comparison {
     }
 
     /** By name, in the map's order. Only the first is observed. */
-    public List<Recording.Run> record(Map<String, Scenario> scenarios, ReplayObserver observer) {
+    public List<Recording.Run> record(Map<String, ReportScenario> scenarios, ReplayObserver observer) {
         progress.accept("Replaying: " + String.join(", ", scenarios.keySet()));
         String first = scenarios.keySet().iterator().next();
         return List.copyOf(scenarios.entrySet()).parallelStream()
@@ -50,7 +50,7 @@ public final class Comparison {
      */
     public Report report(
             String title,
-            Scenario subject,
+            ReportScenario subject,
             boolean priced,
             List<Recording.Run> runs,
             String baseline,
@@ -104,12 +104,12 @@ public final class Comparison {
         return periods;
     }
 
-    private Recording.Run record(String name, Scenario scenario, ReplayObserver also) {
+    private Recording.Run record(String name, ReportScenario scenario, ReplayObserver also) {
         Recording recording = new Recording(Estate.of(scenario.topology()), periods, also);
         return recording.finish(name, replay(name, scenario, trace, recording), scenario.upkeepUsdPerDay());
     }
 
-    private ReplaySummary replay(String name, Scenario scenario, List<TraceLine> lines, ReplayObserver observer) {
+    private ReplaySummary replay(String name, ReportScenario scenario, List<TraceLine> lines, ReplayObserver observer) {
         ReplaySummary summary = scenario.replay(lines, observer);
         progress.accept("%.3f%% refused: %s".formatted(summary.refusedPercent(), name));
         return summary;

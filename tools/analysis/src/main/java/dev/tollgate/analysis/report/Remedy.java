@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A change that might cut refusals, and is worth a replay to find out. */
-record Remedy(String description, Scenario scenario) {
+record Remedy(String description, ReportScenario scenario) {
     private static final int TRIED_OF_EACH_KIND = 3;
     private static final double LEAST_BLAME_SHARE = 0.1;
     private static final double SITE_GROWTH = 1.25;
@@ -20,7 +20,7 @@ record Remedy(String description, Scenario scenario) {
     private static final int WAIT_S = 60;
 
     /** @param longestWaitS the most that a query of the trace may wait already */
-    static List<Remedy> candidates(Scenario now, List<Obstacle> obstacles, double longestWaitS) {
+    static List<Remedy> candidates(ReportScenario now, List<Obstacle> obstacles, double longestWaitS) {
         List<Remedy> remedies = new ArrayList<>();
         for (Resource.Kind kind : Resource.Kind.values()) {
             obstacles.stream()
@@ -37,7 +37,7 @@ record Remedy(String description, Scenario scenario) {
         return remedies;
     }
 
-    private static void addEnlargement(List<Remedy> remedies, Scenario now, Obstacle obstacle) {
+    private static void addEnlargement(List<Remedy> remedies, ReportScenario now, Obstacle obstacle) {
         try {
             remedies.add(
                     switch (obstacle.kind()) {
@@ -50,7 +50,7 @@ record Remedy(String description, Scenario scenario) {
         }
     }
 
-    private static Remedy largerSite(Scenario now, Obstacle obstacle) {
+    private static Remedy largerSite(ReportScenario now, Obstacle obstacle) {
         Estate estate = Estate.of(now.topology());
         Site site = estate.site(estate.siteIndex(obstacle.name()));
         double millicores = Math.max(SITE_GROWTH * obstacle.capacity(), (double) obstacle.needed());
@@ -60,7 +60,7 @@ record Remedy(String description, Scenario scenario) {
                 now.withServers(site.name(), servers));
     }
 
-    private static Remedy fasterLink(Scenario now, Obstacle obstacle) {
+    private static Remedy fasterLink(ReportScenario now, Obstacle obstacle) {
         String[] ends = obstacle.name().split(Obstacles.BOTH_WAYS, -1);
         BigDecimal gbps = grown(obstacle, 1e6);
         return new Remedy(
@@ -68,7 +68,7 @@ record Remedy(String description, Scenario scenario) {
                 now.withGbps(ends[0], ends[1], gbps.doubleValue()));
     }
 
-    private static Remedy higherQuota(Scenario now, Obstacle obstacle) {
+    private static Remedy higherQuota(ReportScenario now, Obstacle obstacle) {
         String tenant = obstacle.name().substring(obstacle.name().indexOf(':') + 1);
         String start = "Raise the quota of the tenant " + tenant;
         if (obstacle.name().equals(Resource.coreQuotaName(tenant))) {

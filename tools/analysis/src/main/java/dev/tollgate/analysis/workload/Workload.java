@@ -77,12 +77,12 @@ public record Workload(
 
     @Override
     public Iterator<TraceLine> iterator() {
-        return new Traffic(this, site -> true);
+        return new SyntheticTraffic(this, site -> true);
     }
 
     /** What these sites send. It follows the same laws as their part of the whole, whose other queries are not made. */
     public Iterable<TraceLine> sentFrom(Set<String> sites) {
-        return () -> new Traffic(this, sites::contains);
+        return () -> new SyntheticTraffic(this, sites::contains);
     }
 
     /** Writes topology.json and trace.jsonl into the folder, and returns the number of queries. */

@@ -116,7 +116,7 @@ class AdvisorTest {
             earlier.add(copy.copy());
         }
         List<Double> refused = Stream.of(catalog, catalog.withCopies(earlier))
-                .map(one -> new Trial(
+                .map(one -> new CopiesTrial(
                         workload.topology(), all.subList(all.size() / 2, all.size()), options(), List.of(one)))
                 .map(trial -> trial.summary.refusedPercent())
                 .toList();

@@ -104,7 +104,7 @@ class DamagedLogsTest {
         Imported all = Imported.of(
                 Files.write(folder.resolve("a.csv"), rows),
                 CatalogFile.read(EXAMPLES.resolve("catalog.yaml"), Spelling.LEARNED),
-                Teams.NONE,
+                TeamsFile.NONE,
                 folder);
 
         assertThat(all.trace())
@@ -148,7 +148,7 @@ class DamagedLogsTest {
                 assertThat(CatalogFile.read(file, Spelling.LEARNED).tables()).isNotEmpty();
                 return List.of();
             }
-            return Imported.of(file, catalog, Teams.NONE, folder).faults();
+            return Imported.of(file, catalog, TeamsFile.NONE, folder).faults();
         } catch (InvalidInputException fault) {
             return List.of(String.valueOf(fault.getMessage()));
         }

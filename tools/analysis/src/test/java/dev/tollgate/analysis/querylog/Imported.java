@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /** All that comes of one import, with so little memory that a few rows spill to disk. */
 record Imported(List<TraceLine> trace, List<String> faults, List<String> notes, Map<String, Long> leftOut)
         implements TraceImport.Listener {
-    static Imported of(Path log, Catalog catalog, Teams teams, Path folder) throws IOException {
+    static Imported of(Path log, Catalog catalog, TeamsFile teams, Path folder) throws IOException {
         Imported result = new Imported(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
         Path trace = folder.resolve("imported.jsonl");
         try (TraceImport all =

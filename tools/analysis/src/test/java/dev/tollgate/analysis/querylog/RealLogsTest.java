@@ -76,7 +76,7 @@ class RealLogsTest {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(archive))) {
             out.write(("{\"eventPayload\": " + event + ", \"eventMetadata\": {}}").getBytes(StandardCharsets.UTF_8));
         }
-        assertThat(Imported.of(archive, catalog("c.yaml", CATALOG), Teams.NONE, folder)
+        assertThat(Imported.of(archive, catalog("c.yaml", CATALOG), TeamsFile.NONE, folder)
                         .trace())
                 .hasSize(1)
                 .isEqualTo(read("bare.jsonl", event).trace());
@@ -151,12 +151,12 @@ class RealLogsTest {
         Path log = write("a.csv", HEADER + "1773738000,1,1,pg.crm.deals,,ANA\n1773738001,1,1,pg.crm.deals,,cy");
         for (Path file :
                 List.of(write("t.yaml", "teams: {finance: [ana, ben]}"), write("t.csv", "Team,User\nfinance,ana"))) {
-            Imported all = Imported.of(log, catalog("c.yaml", CATALOG), Teams.read(file, Spelling.LEARNED), folder);
+            Imported all = Imported.of(log, catalog("c.yaml", CATALOG), TeamsFile.read(file, Spelling.LEARNED), folder);
             assertThat(all.trace()).extracting(line -> line.query().tenant()).containsExactly("finance", "cy");
             assertThat(all.trace().get(0).query().labels()).containsEntry("user", "ANA");
             assertThat(all.notes()).containsExactly("Users who are in no team: cy");
         }
-        assertThatThrownBy(() -> Teams.read(write("t.yaml", "teams: {a: [ana], b: [Ana]}"), Spelling.LEARNED))
+        assertThatThrownBy(() -> TeamsFile.read(write("t.yaml", "teams: {a: [ana], b: [Ana]}"), Spelling.LEARNED))
                 .hasMessageContaining("Keep one");
     }
 
@@ -168,7 +168,7 @@ class RealLogsTest {
     }
 
     private Imported read(String name, String text) throws IOException {
-        return Imported.of(write(name, text), catalog("c.yaml", CATALOG), Teams.NONE, folder);
+        return Imported.of(write(name, text), catalog("c.yaml", CATALOG), TeamsFile.NONE, folder);
     }
 
     private Catalog catalog(String name, String text) throws IOException {

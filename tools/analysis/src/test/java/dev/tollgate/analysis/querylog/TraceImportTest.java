@@ -134,7 +134,7 @@ class TraceImportTest {
     }
 
     private Imported read(Path log) throws IOException {
-        return Imported.of(log, catalog(), Teams.NONE, folder);
+        return Imported.of(log, catalog(), TeamsFile.NONE, folder);
     }
 
     private static Catalog catalog() throws IOException {

@@ -22,18 +22,18 @@ public record Member(String name, Role role, String site, String cell) {
 
     /** Each cell's replicas, preferred leader first, and then each site's agents, workers and relay. A new site adds to the end. */
     public static List<Member> of(
-            ClusterConfig charter, ToIntFunction<String> agentsAtSite, IntUnaryOperator workersAtSite, boolean relays) {
+            ClusterConfig config, ToIntFunction<String> agentsAtSite, IntUnaryOperator workersAtSite, boolean relays) {
         List<Member> members = new ArrayList<>();
-        for (Cell cell : charter.cells()) {
+        for (Cell cell : config.cells()) {
             for (int i = 0; i < cell.replicaSites().size(); i++) {
                 String site = cell.replicaSites().get(i);
                 members.add(new Member(cell.name() + "-replica-" + (i + 1), Role.REPLICA, site, cell.name()));
             }
         }
-        Estate estate = new Estate(charter);
+        Estate estate = new Estate(config);
         for (int index = 0; index < estate.siteCount(); index++) {
             String site = estate.site(index).name();
-            String cell = charter.cells().get(estate.cellOfSite(index)).name();
+            String cell = config.cells().get(estate.cellOfSite(index)).name();
             for (int i = 0; i < agentsAtSite.applyAsInt(site); i++) {
                 members.add(new Member(site + "-agent-" + (i + 1), Role.AGENT, site, cell));
             }

@@ -3,11 +3,11 @@ package dev.tollgate.replay.world;
 import static dev.tollgate.replay.world.Scheduler.NEVER;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.CellReport;
 import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import java.util.ArrayDeque;
@@ -278,8 +278,8 @@ public final class LeaderProcess {
         }
 
         @Override
-        public void sendToCell(int cell, Message.Gossip news) {
-            Message.Gossip said = world.tampering().said(news);
+        public void sendToCell(int cell, Message.Gossip gossip) {
+            Message.Gossip said = world.tampering().said(gossip);
             world.watcher().told(LeaderProcess.this, cell, said);
             world.sendNews(site(), cell, said);
         }

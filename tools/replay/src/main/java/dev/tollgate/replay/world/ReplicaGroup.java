@@ -27,23 +27,23 @@ public final class ReplicaGroup {
     private final StampedHistory history;
     private final List<LeaderProcess> running = new ArrayList<>();
     private Ledger ledger;
-    private LedgerView books;
+    private LedgerView view;
     private long epoch;
     private LeaderProcess leader;
     private long stoppedAt = NEVER;
     private boolean wentBack;
     private final List<Long> clockJumps = new ArrayList<>();
 
-    ReplicaGroup(World world, ClusterConfig charter, int cell) {
+    ReplicaGroup(World world, ClusterConfig config, int cell) {
         this.world = world;
         this.cell = cell;
-        name = charter.cells().get(cell).name();
-        replicaSites = charter.cells().get(cell).replicaSites().stream()
+        name = config.cells().get(cell).name();
+        replicaSites = config.cells().get(cell).replicaSites().stream()
                 .mapToInt(world.network().estate()::siteIndex)
                 .toArray();
         history = new StampedHistory(event -> watcher().recorded(cell, event));
-        ledger = new Ledger(Snapshot.founding(charter, cell), history);
-        books = ledger.books();
+        ledger = new Ledger(Snapshot.founding(config, cell), history);
+        view = ledger.books();
         leader = open(0);
     }
 
@@ -70,7 +70,7 @@ public final class ReplicaGroup {
 
     /** As committed. */
     public LedgerView books() {
-        return books;
+        return view;
     }
 
     public @Nullable Decided find(String id) {
@@ -104,7 +104,7 @@ public final class ReplicaGroup {
      */
     public void elect(int replica, int survivors) {
         leader.commitPosthumously(survivors);
-        leader.freezeHistoryAt(books.lastSeq());
+        leader.freezeHistoryAt(view.lastSeq());
         running().stream().filter(process -> process.replica() == replica).forEach(LeaderProcess::resign);
         leader = open(replica);
     }
@@ -177,7 +177,7 @@ public final class ReplicaGroup {
     Applied commit(Batch batch) {
         Applied applied = ledger.apply(world.tampering().logged(batch));
         if (applied != null) {
-            books = applied.books();
+            view = applied.books();
             watcher().committed(cell, applied);
         }
         return applied;

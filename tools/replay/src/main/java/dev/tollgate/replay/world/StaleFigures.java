@@ -20,30 +20,30 @@ final class StaleFigures {
         this.age = age;
     }
 
-    Message.Gossip applyTo(Message.Gossip news, int to, long now) {
+    Message.Gossip applyTo(Message.Gossip gossip, int to, long now) {
         if (age == 0) {
-            return news;
+            return gossip;
         }
-        Pair pair = new Pair(news.cell(), to);
+        Pair pair = new Pair(gossip.cell(), to);
         Deque<Sent> sent = pending.computeIfAbsent(pair, key -> new ArrayDeque<>());
-        sent.add(new Sent(now, news));
+        sent.add(new Sent(now, gossip));
         while (sent.element().at + age <= now) {
             ripe.put(pair, sent.remove().news);
         }
-        Message.Gossip old = ripe.getOrDefault(pair, news);
-        Message.Offer offer = news.asOwner();
-        return old.charterVersion() != news.charterVersion()
-                ? news
+        Message.Gossip old = ripe.getOrDefault(pair, gossip);
+        Message.Offer offer = gossip.asOwner();
+        return old.charterVersion() != gossip.charterVersion()
+                ? gossip
                 : new Message.Gossip(
-                        news.cell(),
-                        news.epoch(),
-                        news.stamp(),
-                        news.charterVersion(),
-                        news.charter(),
-                        news.fencedCells(),
+                        gossip.cell(),
+                        gossip.epoch(),
+                        gossip.stamp(),
+                        gossip.charterVersion(),
+                        gossip.charter(),
+                        gossip.fencedCells(),
                         offer.withUsedByOthers(old.asOwner().usedByOthers()),
-                        news.asBorrower(),
+                        gossip.asBorrower(),
                         old.prices(),
-                        news.status());
+                        gossip.status());
     }
 }

@@ -15,8 +15,8 @@ public interface Tampering {
         return List.of(message);
     }
 
-    default Message.Gossip said(Message.Gossip news) {
-        return news;
+    default Message.Gossip said(Message.Gossip gossip) {
+        return gossip;
     }
 
     default List<Answer> answered(Answer answer) {

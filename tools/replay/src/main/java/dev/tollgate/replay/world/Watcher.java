@@ -18,7 +18,7 @@ public interface Watcher {
 
     default void probed(LeaderProcess leader, Message.Probe probe) {}
 
-    default void told(LeaderProcess leader, int cell, Message.Gossip news) {}
+    default void told(LeaderProcess leader, int cell, Message.Gossip gossip) {}
 
     default void proposed(LeaderProcess leader, Batch batch) {}
 

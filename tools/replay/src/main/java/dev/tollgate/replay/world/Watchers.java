@@ -31,8 +31,8 @@ public record Watchers(List<? extends Watcher> all) implements Watcher {
     }
 
     @Override
-    public void told(LeaderProcess leader, int cell, Message.Gossip news) {
-        all.forEach(watcher -> watcher.told(leader, cell, news));
+    public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
+        all.forEach(watcher -> watcher.told(leader, cell, gossip));
     }
 
     @Override

@@ -2,10 +2,10 @@ package dev.tollgate.replay.world;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.admission.Agent;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.placement.Policy;
@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
 /** A whole cluster in one thread: an agent for each site, and a replica group for each cell. */
 public final class World {
     private final Scheduler scheduler;
-    private final Network network;
+    private final SimulatedNetwork network;
     private final Policy policy;
     private final List<Agent> agents = new ArrayList<>();
     private final List<ReplicaGroup> groups = new ArrayList<>();
@@ -42,7 +42,7 @@ public final class World {
     public World(Estate built, Policy policy) {
         this.policy = policy;
         scheduler = new Scheduler();
-        network = new Network(built, scheduler);
+        network = new SimulatedNetwork(built, scheduler);
         healthyMillicores = new long[built.siteCount()];
         Arrays.fill(healthyMillicores, Agent.FULLY_HEALTHY);
         for (int site = 0; site < built.siteCount(); site++) {
@@ -51,10 +51,10 @@ public final class World {
     }
 
     /** Starts every cell, led by its first replica. */
-    public void found(ClusterConfig charter, Watcher watcher) {
+    public void found(ClusterConfig clusterConfig, Watcher watcher) {
         this.watcher = watcher;
-        for (int cell = 0; cell < charter.cells().size(); cell++) {
-            groups.add(new ReplicaGroup(this, charter, cell));
+        for (int cell = 0; cell < clusterConfig.cells().size(); cell++) {
+            groups.add(new ReplicaGroup(this, clusterConfig, cell));
         }
     }
 
@@ -67,7 +67,7 @@ public final class World {
         return scheduler;
     }
 
-    public Network network() {
+    public SimulatedNetwork network() {
         return network;
     }
 
@@ -163,12 +163,12 @@ public final class World {
         byNode.put(process.node(), process);
     }
 
-    void sendNews(int from, int cell, Message.Gossip news) {
-        if (cell >= groups.size() || muted.get(news.cell())) {
+    void sendNews(int from, int cell, Message.Gossip gossip) {
+        if (cell >= groups.size() || muted.get(gossip.cell())) {
             return;
         }
         LeaderProcess leader = addressing.apply(groups.get(cell));
-        Message.Gossip sent = staleFigures.applyTo(news, cell, scheduler.now());
+        Message.Gossip sent = staleFigures.applyTo(gossip, cell, scheduler.now());
         network.sendLate(from, leader.site(), newsLateness, () -> deliver(leader.node(), sent));
     }
 

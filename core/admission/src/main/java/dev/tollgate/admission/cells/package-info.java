@@ -1,0 +1,2 @@
+/** Gossip with the other cells, and what follows from it. */
+package dev.tollgate.admission.cells;

@@ -1,0 +1,38 @@
+package dev.tollgate.admission.liveness;
+
+import dev.tollgate.admission.Message;
+
+/** What a site does with a probe. It keeps no state. */
+public final class Agent {
+    /** How an agent's messages leave. */
+    public interface Network {
+        void sendToNode(String node, Message.Echo echo);
+
+        /** Over the direct link to that site, or not at all. */
+        void sendAcrossLink(String neighbour, Message.Crossing crossing);
+    }
+
+    /** The health of a site that has no workers to watch. */
+    public static final long FULLY_HEALTHY = Long.MAX_VALUE;
+
+    private final String site;
+    private final Network network;
+
+    public Agent(String site, Network network) {
+        this.site = site;
+        this.network = network;
+    }
+
+    public void receive(Message message, long healthyMillicores) {
+        if (message instanceof Message.Probe probe) {
+            network.sendToNode(
+                    probe.replyTo(), new Message.Echo(probe.epoch(), probe.nonce(), site, site, healthyMillicores));
+            Message.Crossing crossing = new Message.Crossing(probe.replyTo(), probe.epoch(), probe.nonce(), site);
+            probe.neighbours().forEach(neighbour -> network.sendAcrossLink(neighbour, crossing));
+        } else if (message instanceof Message.Crossing crossing) {
+            network.sendToNode(
+                    crossing.replyTo(),
+                    new Message.Echo(crossing.epoch(), crossing.nonce(), crossing.from(), site, healthyMillicores));
+        }
+    }
+}

@@ -1,0 +1,279 @@
+package dev.tollgate.admission.liveness;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Outbox;
+import dev.tollgate.admission.scheduling.Booking;
+import dev.tollgate.admission.scheduling.TimeoutPolicy;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The fourth promise. A booking waits for the echo of a probe, sent after its query arrived, from every site and
+ * directed link that it uses. One probe serves all that wait, and a probe's nonce is the stamp of its sending.
+ */
+public final class ProofOfLife {
+    /** Short of the promised 2 s by what may pass between the last check and the log. */
+    public static final long MAX_AGE = 1900 * Timeline.MILLISECOND;
+
+    /** Each site or link that is probed for a query delays the next round by this much: 10,000 echoes a second. */
+    private static final long PACE = 100;
+
+    /** Past this, a longer pause would only gather still more to probe, and queries would time out. */
+    private static final long LONGEST_PAUSE = 50 * Timeline.MILLISECOND;
+
+    /** What one sweep probes of each {@link Patrol}. On a large estate it takes several sweeps to get round. */
+    private static final int PATROLLED_PER_SWEEP = 200;
+
+    /** When echoes queue, rounds are this far apart at most. More probes would only make the queues longer. */
+    private static final long SLOWEST_PACE = 25 * Timeline.MILLISECOND;
+
+    private static final long REFRESH = Timeline.SECOND;
+    /** The owner's view of a site's health limits its loans, so it is kept fresher. */
+    private static final long OWN_SITE_REFRESH = 250 * Timeline.MILLISECOND;
+
+    /** What is probed though no query waits for it. Each has its own allowance, so that none crowds out another. */
+    private enum Patrol {
+        SITES,
+        LINKS,
+        SILENT
+    }
+
+    private static final class Watch {
+        final ResourceState stock;
+        final Deque<Booking> waiting = new ArrayDeque<>();
+        long sentNonce = Timeline.LONG_AGO;
+        long provenNonce = Timeline.LONG_AGO;
+        long silentSince = Timeline.NEVER;
+        long fastestEcho = Timeline.NEVER;
+        boolean wanted;
+
+        Watch(ResourceState state) {
+            this.stock = state;
+        }
+    }
+
+    private final String node;
+    private final long epoch;
+    private final ResourceStates states;
+    private final Timeline time;
+    private final TimeoutPolicy timeouts;
+    private final StallDetector stalls;
+    private final Outbox outbox;
+    private final Booking.Listener listener;
+    private final List<Watch> watches = new ArrayList<>();
+    private final List<Watch> wanted = new ArrayList<>();
+    /** By patrol: the resource at which its next sweep starts. */
+    private final Map<Patrol, Integer> patrolAt = new EnumMap<>(Patrol.class);
+    /** How many of the wanted are only patrolled. */
+    private int patrolled;
+
+    private long nextRoundAt = Timeline.LONG_AGO;
+    /** By how much recent echoes were slower than the fastest from the same place. */
+    private long queueing;
+
+    public ProofOfLife(LeaderContext context, StallDetector stalls, Booking.Listener listener) {
+        node = context.node();
+        epoch = context.epoch();
+        states = context.states();
+        time = context.time();
+        timeouts = context.timeouts();
+        this.stalls = stalls;
+        outbox = context.outbox();
+        this.listener = listener;
+    }
+
+    public void require(Booking booking) {
+        for (Placement.Part part : booking.admission.placement().parts()) {
+            requireRoute(booking, part.route());
+            requireRoute(booking, part.resultRoute());
+        }
+    }
+
+    /** Returns whether something that was unreachable has come back. */
+    public boolean hear(Message.Echo echo) {
+        Estate estate = states.estate();
+        int from = estate.siteIndex(echo.from());
+        int to = estate.siteIndex(echo.to());
+        if (echo.epoch() != epoch || from == Estate.NONE || to == Estate.NONE || estate.link(from, to) == Estate.NONE) {
+            return false;
+        }
+        Watch watch = watch(estate.link(from, to));
+        stalls.heard(time.now() - echo.nonce());
+        if (echo.nonce() <= watch.provenNonce
+                || echo.nonce() > watch.sentNonce
+                || time.now() - echo.nonce() > MAX_AGE) {
+            return false;
+        }
+        timeEcho(watch, time.now() - echo.nonce());
+        watch.provenNonce = echo.nonce();
+        watch.silentSince = echo.nonce() == watch.sentNonce ? Timeline.NEVER : time.now();
+        if (from == to && watch.stock.healthy != echo.healthyMillicores()) {
+            watch.stock.healthy = echo.healthyMillicores();
+            states.touch(watch.stock);
+        }
+        while (!watch.waiting.isEmpty() && watch.waiting.element().provenSince <= echo.nonce()) {
+            watch.waiting.remove().gotOne(listener);
+        }
+        boolean recovered = !watch.stock.reachable;
+        watch.stock.reachable = true;
+        return recovered;
+    }
+
+    /** Gives up on what stays silent, repeats probes that may be lost, and keeps an eye on what no query uses. */
+    public void sweep() {
+        for (int resource = 0; resource < states.count(); resource++) {
+            Watch watch = watch(resource);
+            if (watch.silentSince < time.now() - timeouts.silenceLimit()) {
+                giveUpOn(watch);
+            }
+            if (!watch.waiting.isEmpty() && isDue(watch)) {
+                want(watch);
+            }
+        }
+        for (Patrol patrol : Patrol.values()) {
+            patrol(patrol);
+        }
+    }
+
+    public long nextRound() {
+        return wanted.isEmpty() ? Timeline.NEVER : nextRoundAt;
+    }
+
+    public void sendIfDue() {
+        if (nextRound() > time.now()) {
+            return;
+        }
+        Estate estate = states.estate();
+        long nonce = time.stamp();
+        Map<Integer, List<String>> neighboursBySite = new LinkedHashMap<>();
+        for (Watch watch : wanted) {
+            Resource resource = watch.stock.resource;
+            List<String> neighbours = neighboursBySite.computeIfAbsent(resource.from(), site -> new ArrayList<>());
+            if (resource.kind() == Resource.Kind.LINK) {
+                neighbours.add(estate.site(resource.to()).name());
+            }
+            watch.wanted = false;
+            sent(watch, nonce);
+        }
+        neighboursBySite.forEach((site, neighbours) -> {
+            sent(watch(estate.compute(site)), nonce);
+            outbox.sendToSite(estate.site(site).name(), new Message.Probe(node, epoch, nonce, neighbours));
+        });
+        long pause =
+                Math.max(Math.min(LONGEST_PAUSE, PACE * (wanted.size() - patrolled)), Math.min(SLOWEST_PACE, queueing));
+        nextRoundAt = time.now() + Math.max(Timeline.MILLISECOND, pause);
+        wanted.clear();
+        patrolled = 0;
+    }
+
+    private void patrol(Patrol patrol) {
+        int at = patrolAt.getOrDefault(patrol, 0);
+        for (int seen = 0, taken = 0; seen < watches.size() && taken < PATROLLED_PER_SWEEP; seen++) {
+            Watch watch = watches.get(at);
+            at = at + 1 < watches.size() ? at + 1 : 0;
+            if (patrolOf(watch) == patrol && !watch.wanted && isDue(watch)) {
+                want(watch);
+                patrolled++;
+                taken++;
+            }
+        }
+        patrolAt.put(patrol, at);
+    }
+
+    /** A silent site stays among the sites, where its many silent links cannot delay the news of its return. */
+    private static Patrol patrolOf(Watch watch) {
+        if (watch.stock.resource.kind() == Resource.Kind.COMPUTE) {
+            return Patrol.SITES;
+        }
+        return watch.silentSince == Timeline.NEVER ? Patrol.LINKS : Patrol.SILENT;
+    }
+
+    private boolean isDue(Watch watch) {
+        return time.now() - watch.sentNonce >= probePeriod(watch) && inService(watch.stock.resource);
+    }
+
+    private void timeEcho(Watch watch, long roundTrip) {
+        watch.fastestEcho = Math.min(watch.fastestEcho, roundTrip);
+        queueing += (Math.min(2 * SLOWEST_PACE, roundTrip - watch.fastestEcho) - queueing) / 32;
+    }
+
+    private void requireRoute(Booking booking, List<String> route) {
+        Estate estate = states.estate();
+        int previous = Estate.NONE;
+        for (String name : route) {
+            int site = estate.siteIndex(name);
+            require(booking, watch(estate.compute(site)));
+            if (previous != Estate.NONE) {
+                require(booking, watch(estate.link(previous, site)));
+            }
+            previous = site;
+        }
+    }
+
+    private void require(Booking booking, Watch watch) {
+        if (watch.provenNonce < booking.provenSince && watch.waiting.peekLast() != booking) {
+            watch.waiting.add(booking);
+            booking.missing++;
+            if (watch.sentNonce < booking.provenSince) {
+                want(watch);
+            }
+        }
+    }
+
+    private void giveUpOn(Watch watch) {
+        if (watch.stock.reachable) {
+            watch.stock.reachable = false;
+            timeouts.siteOrLinkFellSilent();
+        }
+        while (!watch.waiting.isEmpty()) {
+            listener.failed(watch.waiting.remove(), watch.stock);
+        }
+    }
+
+    private long probePeriod(Watch watch) {
+        if (watch.silentSince != Timeline.NEVER) {
+            return timeouts.silenceLimit() / 3;
+        }
+        return watch.stock.owned && watch.stock.resource.kind() == Resource.Kind.COMPUTE ? OWN_SITE_REFRESH : REFRESH;
+    }
+
+    private boolean inService(Resource resource) {
+        return switch (resource.kind()) {
+            case COMPUTE -> states.estate().site(resource.from()).state() != Site.State.RETIRED;
+            case LINK -> resource.capacity() > 0;
+            case QUOTA -> false;
+        };
+    }
+
+    private void want(Watch watch) {
+        if (!watch.wanted) {
+            watch.wanted = true;
+            wanted.add(watch);
+        }
+    }
+
+    private void sent(Watch watch, long nonce) {
+        watch.sentNonce = nonce;
+        watch.silentSince = Math.min(watch.silentSince, time.now());
+    }
+
+    private Watch watch(int resource) {
+        while (watches.size() <= resource) {
+            watches.add(new Watch(states.get(watches.size())));
+        }
+        return watches.get(resource);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tollgate.admission.liveness;
+
+import dev.tollgate.admission.scheduling.TimeoutPolicy;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.Decision;
+
+/** Tells others' silence from this leader's own deafness, so that a busy leader calls no healthy site unreachable. */
+public final class StallDetector {
+    /** A leader that is kept from its work for this long cannot tell the two apart. */
+    private static final long STALL = 250 * Timeline.MILLISECOND;
+
+    private static final long MEMORY = 2 * Timeline.SECOND;
+
+    /** What stays silent through this many reviews, in which others answered promptly, is down however busy the leader. */
+    private static final int REVIEWS_UNTIL_DOWN = 20;
+
+    private final Timeline time;
+    private final ResourceStates states;
+    private final TimeoutPolicy timeouts;
+    private long reviewedAt;
+    private long stalledAt = Timeline.LONG_AGO;
+    private int promptEchoes;
+    private int lateEchoes;
+
+    public StallDetector(LeaderContext context) {
+        time = context.time();
+        states = context.states();
+        timeouts = context.timeouts();
+        reviewedAt = time.now();
+    }
+
+    void heard(long roundTrip) {
+        if (roundTrip > timeouts.silenceLimit()) {
+            lateEchoes++;
+        } else {
+            promptEchoes++;
+        }
+    }
+
+    /**
+     * If this call is late, or most echoes were, the delay is at this end. A queue counts too: its queries spend there
+     * the time that would have let a hiccup pass.
+     */
+    public void review(long period, long queueDelay) {
+        if (time.now() - reviewedAt > period + STALL || lateEchoes > promptEchoes || queueDelay > STALL) {
+            stalledAt = time.now();
+        }
+        for (int resource = 0; resource < states.count(); resource++) {
+            ResourceState state = states.get(resource);
+            if (state.reachable && !state.ownerSilent) {
+                state.silentReviews = 0;
+            } else if (promptEchoes > lateEchoes) {
+                state.silentReviews++;
+            }
+        }
+        reviewedAt = time.now();
+        promptEchoes = 0;
+        lateEchoes = 0;
+    }
+
+    /** Whether a refusal as unreachable may be the fault of this leader's load, and so must not be recorded. */
+    public boolean doubts(Decision.Rejection unreachable) {
+        boolean stalled = time.now() - stalledAt < MEMORY || time.now() - reviewedAt > 2 * STALL;
+        return stalled
+                && (unreachable.blockedBy().isEmpty()
+                        || unreachable.blockedBy().stream()
+                                .anyMatch(blocker ->
+                                        states.named(blocker.resource()).silentReviews < REVIEWS_UNTIL_DOWN));
+    }
+}

@@ -1,0 +1,2 @@
+/** Probes of sites and links. */
+package dev.tollgate.admission.liveness;

@@ -1,0 +1,236 @@
+package dev.tollgate.admission.requests;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.cells.GossipExchange;
+import dev.tollgate.admission.cells.PeerCell;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.status.CellReport;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+
+/** Answers operators: the cell's report, changes of topology, and fences. */
+public final class AdminHandler {
+    private static final Answer NOT_THE_AMENDER = new Answer.Unavailable(
+            "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
+
+    private final LeaderContext context;
+    private final ResourceStates states;
+    private final GossipExchange exchange;
+    private final IntSupplier undecided;
+
+    public AdminHandler(LeaderContext context, GossipExchange exchange, IntSupplier undecided) {
+        this.context = context;
+        this.exchange = exchange;
+        this.undecided = undecided;
+        states = context.states();
+    }
+
+    public void sync(Consumer<Answer> reply) {
+        context.proposals().add(new Entry.Barrier(), reply, outcome -> synced());
+    }
+
+    public void report(Consumer<Answer> reply) {
+        context.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Reported(cellReport()));
+    }
+
+    public void amend(Topology topology, long baseVersion, Consumer<Answer> reply) {
+        ClusterConfig clusterConfig = states.estate().charter();
+        ClusterConfig next;
+        try {
+            next = amendment().edit(topology);
+        } catch (InvalidInputException fault) {
+            reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
+            return;
+        }
+        if (!mayAmend()) {
+            reply.accept(whyNotAmending());
+            return;
+        }
+        Entry entry = baseVersion == clusterConfig.version() ? new Entry.Amend(next) : new Entry.Barrier();
+        context.proposals().add(entry, reply, outcome -> amended(next.topology(), baseVersion));
+    }
+
+    /** A repeat finds nothing to change, and a late one undoes no later change. */
+    public void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
+        if (!mayAmend()) {
+            reply.accept(whyNotAmending());
+            return;
+        }
+        ClusterConfig next;
+        try {
+            next = amendment().assign(cell, assignment);
+        } catch (InvalidInputException fault) {
+            reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
+            return;
+        }
+        ClusterConfig config = states.estate().charter();
+        if (next.equals(config)) {
+            sync(reply);
+        } else {
+            Entry entry = baseVersion == config.version() ? new Entry.Amend(next) : new Entry.Barrier();
+            context.proposals()
+                    .add(
+                            entry,
+                            reply,
+                            outcome -> states.estate().charter().equals(next) ? synced() : stale(baseVersion));
+        }
+    }
+
+    private Answer whyNotAmending() {
+        return states.books().fenced(states.cell()) ? new Answer.Gone("This cell is fenced.") : NOT_THE_AMENDER;
+    }
+
+    private Amendment amendment() {
+        return new Amendment(states.estate().charter(), fencedCells());
+    }
+
+    private List<String> fencedCells() {
+        return exchange.fencedCells().stream().map(this::cellName).toList();
+    }
+
+    public void raiseFeatureLevel(int level, Consumer<Answer> reply) {
+        ClusterConfig config = states.estate().charter();
+        if (config.featureLevel() >= level) {
+            sync(reply);
+        } else if (mayAmend() && exchange.allHaveThisVersion()) {
+            context.proposals().add(new Entry.Amend(amendment().raise(level)), reply, outcome -> synced());
+        } else {
+            reply.accept(whyNotAmending());
+        }
+    }
+
+    public void fence(String name, Consumer<Answer> reply) {
+        int cell = states.estate().cellIndex(name);
+        if (cell == Estate.NONE) {
+            reply.accept(new Answer.Invalid("cell", "names no cell. The capacity view lists them."));
+        } else if (cell == states.cell()
+                || !(exchange.peer(cell).silent || states.books().fenced(cell))) {
+            reply.accept(new Answer.Invalid(
+                    "cell", "is still answering. Stop all its replicas for good, and then fence it."));
+        } else {
+            context.proposals().add(exchange.fence(cell), reply, outcome -> synced());
+        }
+    }
+
+    /** One cell numbers the versions. Its successor first makes sure that it has the last one, and that no more can come. */
+    private boolean mayAmend() {
+        List<Integer> earlierCells = IntStream.range(0, states.cell()).boxed().toList();
+        LedgerView view = states.books();
+        if (view.fenced(states.cell()) || !earlierCells.stream().allMatch(view::fenced)) {
+            return false;
+        }
+        return earlierCells.isEmpty()
+                || exchange.peers().stream()
+                        .filter(peer -> !view.fenced(peer.cell))
+                        .allMatch(peer -> peer.news != null
+                                && peer.news.fencedCells().containsAll(exchange.fencedCells())
+                                && peer.news.charterVersion()
+                                        <= view.estate().charter().version());
+    }
+
+    /** A repeat of an amendment that went through is a success too. */
+    private Answer amended(Topology wanted, long baseVersion) {
+        ClusterConfig clusterConfig = states.estate().charter();
+        return clusterConfig.version() > baseVersion && clusterConfig.topology().equals(wanted)
+                ? synced()
+                : stale(baseVersion);
+    }
+
+    private Answer stale(long baseVersion) {
+        long inForce = states.estate().charter().version();
+        return new Answer.Invalid(
+                "base_version", "is " + baseVersion + ", but version " + inForce + " is in force. Edit that one.");
+    }
+
+    private Answer synced() {
+        return new Answer.Synced(states.books().lastSeq(), states.estate().charter(), fencedCells());
+    }
+
+    public CellReport cellReport() {
+        LedgerView view = states.books();
+        int count = states.count();
+        long[] borrowed = new long[count];
+        long[] capacity = new long[count];
+        double[] price = new double[count];
+        boolean[] reachable = new boolean[count];
+        long[] held = new long[count];
+        long[] usedByOthers = new long[count];
+        long[] withheld = new long[count];
+        for (int resource = 0; resource < count; resource++) {
+            ResourceState state = states.get(resource);
+            borrowed[resource] = view.loans().outstanding(resource, view.cell());
+            capacity[resource] = state.capacity();
+            price[resource] = state.resource.kind() == Resource.Kind.QUOTA
+                    ? 0
+                    : context.pricing().price(resource, states);
+            reachable[resource] = state.reachable;
+            held[resource] = state.held;
+            usedByOthers[resource] = state.usedByOthers;
+            withheld[resource] = state.withheld;
+        }
+        return new CellReport(
+                view.cell(),
+                context.node(),
+                view.tally(),
+                view.liveLeases(),
+                undecided.getAsInt(),
+                exchange.fencedCells(),
+                view.reserved(),
+                borrowed,
+                capacity,
+                price,
+                reachable,
+                loansOut(),
+                held,
+                usedByOthers,
+                withheld,
+                exchange.peers().stream().map(this::contact).toList(),
+                List.of());
+    }
+
+    private CellReport.Contact contact(PeerCell peer) {
+        long quietMs = (context.time().now() - peer.heardAt) / Timeline.MILLISECOND;
+        Terms.Granted granted = states.books().loans().terms().grantedTo(peer.cell);
+        long termLeftMs =
+                granted == null ? 0 : granted.remainingMs(states.books().clockMs());
+        return new CellReport.Contact(peer.cell, peer.silent, peer.news != null, quietMs, termLeftMs);
+    }
+
+    private List<CapacityView.LoanView> loansOut() {
+        List<CapacityView.LoanView> loans = new ArrayList<>();
+        for (int resource : states.ownedBy(states.cell())) {
+            for (PeerCell peer : exchange.peers()) {
+                long amount = states.books().loans().outstanding(resource, peer.cell);
+                if (amount > 0) {
+                    loans.add(new CapacityView.LoanView(
+                            states.get(resource).resource.name(),
+                            cellName(states.cell()),
+                            cellName(peer.cell),
+                            amount));
+                }
+            }
+        }
+        return loans;
+    }
+
+    private String cellName(int cell) {
+        return states.estate().cells().get(cell).name();
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tollgate.admission.requests;
+
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Finds the sites and links of a running query that do not answer. */
+final class DownResources {
+    private final ResourceStates states;
+    private boolean anyDown;
+
+    DownResources(LeaderContext context) {
+        states = context.states();
+    }
+
+    /** Spares every answer the search through its placement while all is well. */
+    void sweep() {
+        anyDown = IntStream.range(0, states.count())
+                .mapToObj(states::get)
+                .anyMatch(state -> !state.reachable || state.healthy == 0);
+    }
+
+    /** A site whose workers are all gone is down for work, though it still carries traffic. */
+    List<String> in(Placement placement) {
+        if (!anyDown) {
+            return List.of();
+        }
+        Set<String> down = new TreeSet<>();
+        for (Placement.Part part : placement.parts()) {
+            addUnreachable(part.route(), down);
+            addUnreachable(part.resultRoute(), down);
+        }
+        placement.reserved().millicores().keySet().stream()
+                .filter(site -> states.named(site).healthy == 0)
+                .forEach(down::add);
+        return List.copyOf(down);
+    }
+
+    private void addUnreachable(List<String> route, Set<String> down) {
+        for (int hop = 0; hop < route.size(); hop++) {
+            addIfUnreachable(route.get(hop), down);
+            if (hop > 0) {
+                addIfUnreachable(Resource.linkName(route.get(hop - 1), route.get(hop)), down);
+            }
+        }
+    }
+
+    private void addIfUnreachable(String resource, Set<String> down) {
+        if (!states.named(resource).reachable) {
+            down.add(resource);
+        }
+    }
+}

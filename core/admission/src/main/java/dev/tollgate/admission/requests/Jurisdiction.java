@@ -1,0 +1,61 @@
+package dev.tollgate.admission.requests;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.cells.RollbackDetector;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.QueryId;
+import org.jspecify.annotations.Nullable;
+
+/** Says whether this cell may answer a request at all. It goes by its own log, and never by the sender's word. */
+public final class Jurisdiction {
+    private static final Answer WENT_BACK = new Answer.Unavailable(
+            "Its data is older than what other cells have seen of it, so it answers nothing. Put the latest data back, or fence it.");
+    private static final Answer AWAITING = new Answer.Unavailable(
+            "It has just started, and is asking the other cells whether its data is the latest.");
+
+    private final ResourceStates states;
+    private final RollbackDetector rollbacks;
+
+    public Jurisdiction(ResourceStates states, RollbackDetector rollbacks) {
+        this.states = states;
+        this.rollbacks = rollbacks;
+    }
+
+    public @Nullable Answer obstacle(Request request) {
+        LedgerView view = states.books();
+        if (rollbacks.wentBack()) {
+            if (!view.fenced(view.cell())) {
+                return WENT_BACK;
+            }
+            // What is left of a fenced cell's history may still be read.
+            return request instanceof Request.Sync ? null : new Answer.Gone("The cell is fenced.");
+        }
+        if (rollbacks.awaited()) {
+            return AWAITING;
+        }
+        return request instanceof Request.OfId about ? obstacle(about.id(), view) : null;
+    }
+
+    private static @Nullable Answer obstacle(String id, LedgerView view) {
+        Estate estate = view.estate();
+        if (!estate.knowsHomeOf(id) || estate.homeOf(id) != view.cell()) {
+            String why = "The cell that was asked is not the ID's home in version "
+                    + estate.charter().version() + ".";
+            return estate.hasLevel(FeatureLevel.ONE) ? new Answer.Misdirected(why) : new Answer.Unavailable(why);
+        }
+        if (view.custody().settledSites() < estate.siteCount() && estate.hasLevel(FeatureLevel.ONE)) {
+            String site = QueryId.siteOf(id);
+            if (site != null
+                    && QueryId.cellOf(id) == null
+                    && estate.siteIndex(site) >= view.custody().settledSites()) {
+                return new Answer.Misdirected(
+                        "The site " + site + " is new, and its IDs are decided once every cell has heard of it.");
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,205 @@
+package dev.tollgate.admission.requests;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.cells.GossipExchange;
+import dev.tollgate.admission.cells.PeerCell;
+import dev.tollgate.admission.loans.BorrowedTerms;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.LiveLeases;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.Loans;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Resource;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Every answer about a held lease passes through here. The ledger knows when this cell would end the lease, but a holder
+ * is promised no more than the owners of its loans have granted. An answer waits briefly for a term that covers it.
+ */
+public final class Promises {
+    /** A round trip and the owner's commit take a fraction of this. */
+    private static final long LONGEST_WAIT = 1500 * Timeline.MILLISECOND;
+
+    /** Lease time and the leader's clock drift apart by a tick or so, which is no reason to wait. */
+    private static final double NEAR_ENOUGH = 0.998;
+
+    private static final Answer NO_TERM = new Answer.Unavailable(
+            "The query runs on room of another cell, which does not answer, so its lease cannot be promised.");
+
+    private final class Waiter {
+        final Request request;
+        final QueryRecord record;
+        final HeldLease lease;
+        final Consumer<Answer> reply;
+        final long since = time.stamp();
+        Timeline.Timeout timeout = Timeline.Timeout.NONE;
+
+        Waiter(Request request, QueryRecord record, HeldLease lease, Consumer<Answer> reply) {
+            this.request = request;
+            this.record = record;
+            this.lease = lease;
+            this.reply = reply;
+        }
+    }
+
+    private final LeaderContext context;
+    private final ResourceStates states;
+    private final Timeline time;
+    private final GossipExchange exchange;
+    private final BorrowedTerms terms;
+    private final DownResources down;
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+    public Promises(LeaderContext context, GossipExchange exchange) {
+        this.context = context;
+        this.exchange = exchange;
+        states = context.states();
+        time = context.time();
+        down = new DownResources(context);
+        terms = exchange.borrowedTerms();
+        // Deferred, since the leases that a write-off ended are forgotten only after its outcome is told.
+        terms.listen(() -> time.at(time.now(), this::wake));
+    }
+
+    public Consumer<Answer> guarding(Request request, Consumer<Answer> reply) {
+        return answer -> {
+            if (answer instanceof Answer.Recorded recorded && recorded.record().mayRun()) {
+                promise(request, recorded.record(), reply);
+            } else if (answer instanceof Answer.Conflict conflict
+                    && conflict.record().mayRun()) {
+                HeldLease lease = leaseOf(conflict.record());
+                double safeS = safeS(lease, time.now());
+                reply.accept(
+                        safeS > 0 || LiveLeases.isLong(lease)
+                                ? new Answer.Conflict(limited(conflict.record(), safeS))
+                                : NO_TERM);
+            } else {
+                reply.accept(answer);
+            }
+        };
+    }
+
+    public void sweep() {
+        down.sweep();
+    }
+
+    public void resign() {
+        waiters.forEach(waiter -> waiter.reply.accept(Leader.RESIGNED));
+        waiters.clear();
+    }
+
+    private void promise(Request request, QueryRecord record, Consumer<Answer> reply) {
+        HeldLease lease = leaseOf(record);
+        double safeS = safeS(lease, time.now());
+        if (safeS >= NEAR_ENOUGH * remainingS(record)
+                || (safeS > 0 && ownersOf(lease).stream().anyMatch(owner -> owner.silent))) {
+            reply.accept(new Answer.Recorded(limited(record, safeS)));
+            return;
+        }
+        Waiter waiter = new Waiter(request, record, lease, reply);
+        waiters.add(waiter);
+        waiter.timeout = time.timeout(time.now() + LONGEST_WAIT, () -> finish(waiter));
+        ownersOf(lease).forEach(owner -> terms.hurry(owner, waiter.since));
+    }
+
+    private void wake() {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            HeldLease lease = context.leases().find(waiter.lease.id());
+            if (lease == null || allGranted(waiter) || safeS(lease, waiter.since) >= remainingS(waiter.record)) {
+                finish(waiter);
+            }
+        }
+    }
+
+    /** A long lease's pin is logged before it is promised, so that a write-off can tell which leases to spare. */
+    private void finish(Waiter waiter) {
+        waiters.remove(waiter);
+        waiter.timeout.cancel();
+        String id = waiter.lease.id();
+        boolean pins = LiveLeases.isLong(waiter.lease) && allGranted(waiter);
+        if (pins || context.leases().find(id) == null) {
+            Entry entry = pins ? new Entry.Pin(id, waiter.lease.deadlineMs()) : new Entry.Read(id);
+            // A replay forgets IDs that have ended.
+            context.proposals()
+                    .add(
+                            entry,
+                            waiter.reply,
+                            outcome -> outcome instanceof Outcome.Found found
+                                    ? answer(waiter, found.record())
+                                    : new Answer.Unknown(id));
+        } else {
+            waiter.reply.accept(answer(waiter, waiter.record));
+        }
+    }
+
+    /** Whoever would be promised nothing does better to ask again. Only a long lease's end is too far off to wait for. */
+    private Answer answer(Waiter waiter, QueryRecord record) {
+        boolean renews = waiter.request instanceof Request.Renew;
+        if (!record.mayRun()) {
+            return renews ? new Answer.Conflict(record) : new Answer.Recorded(record);
+        }
+        HeldLease lease = leaseOf(record);
+        double safeS = safeS(lease, waiter.since);
+        return safeS <= 0 && (renews || !LiveLeases.isLong(lease))
+                ? NO_TERM
+                : new Answer.Recorded(limited(record, safeS));
+    }
+
+    private boolean allGranted(Waiter waiter) {
+        return ownersOf(waiter.lease).stream()
+                .allMatch(owner -> owner.termGranted != null && owner.termGranted.stamp() > waiter.since);
+    }
+
+    /** For how long from then the lease's loans are sure not to lapse. The holder counts from earlier still. */
+    private double safeS(HeldLease lease, long from) {
+        double safeS = Double.POSITIVE_INFINITY;
+        for (int index : lease.claims().resources()) {
+            Resource resource = states.get(index).resource;
+            if (resource.owner() != states.cell() && terms.inUse()) {
+                double termS =
+                        (terms.safeUntil(lease, exchange.peer(resource.owner())) - from) / (double) Timeline.SECOND;
+                boolean onShare = lease.onShare() && resource.isTenantQuota();
+                safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
+            }
+        }
+        return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);
+    }
+
+    private List<PeerCell> ownersOf(HeldLease lease) {
+        return Arrays.stream(lease.claims().resources())
+                .map(resource -> states.get(resource).resource.owner())
+                .filter(owner -> owner != states.cell())
+                .distinct()
+                .mapToObj(exchange::peer)
+                .toList();
+    }
+
+    private QueryRecord limited(QueryRecord record, double safeS) {
+        Decision.Admission admission = (Decision.Admission) record.decision();
+        double remainingS = Math.min(remainingS(record), Math.floor(safeS * 1000) / 1000);
+        return new QueryRecord(admission, new Lease(Lease.State.HELD, remainingS, down.in(admission.placement())));
+    }
+
+    private HeldLease leaseOf(QueryRecord held) {
+        return requireNonNull(context.leases().find(held.id()), "a held lease is missing from the leader's copy");
+    }
+
+    private static double remainingS(QueryRecord held) {
+        return requireNonNull(held.lease()).remainingS();
+    }
+}

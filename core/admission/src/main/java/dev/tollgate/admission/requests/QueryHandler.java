@@ -1,0 +1,228 @@
+package dev.tollgate.admission.requests;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.scheduling.Attempt;
+import dev.tollgate.admission.scheduling.Pipeline;
+import dev.tollgate.admission.scheduling.Takeovers;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Decisions;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantLimit;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers clients. Every reply that can change comes from applying an entry, so it is durable and linearizable. */
+public final class QueryHandler implements Pipeline.Listener {
+    private static final int MAX_CALLERS_PER_ID = 64;
+    /** A query that does not wait is decided well within this, so a longer timeout needs no timer. */
+    private static final long SURELY_DECIDED_MS = 5000;
+
+    private static final Answer OVER_ITS_SHARE =
+            new Answer.Overloaded("This tenant's undecided queries have their share of the cell's memory.");
+
+    private final LeaderContext context;
+    private final Decisions decisions;
+    private final Pipeline pipeline;
+    private final Map<String, Attempt> undecided = new LinkedHashMap<>();
+    private final Set<Attempt> quotes = new LinkedHashSet<>();
+    private final MemoryBudget memory = new MemoryBudget();
+
+    public QueryHandler(LeaderContext context, Decisions decisions) {
+        this.context = context;
+        this.decisions = decisions;
+        pipeline = new Pipeline(context, this);
+    }
+
+    public Pipeline pipeline() {
+        return pipeline;
+    }
+
+    /**
+     * The ID is looked up before its query is checked, so that an old ID answers under any later topology. A lease is
+     * told only by an entry that was proposed after the request came, since it may have run down or ended meanwhile.
+     */
+    public void submit(Query query, long timeoutMs, Consumer<Answer> reply) {
+        Attempt attempt = undecided.get(query.id());
+        if (attempt != null && !attempt.admissionProposed()) {
+            join(attempt, query, timeoutMs, reply);
+            return;
+        }
+        Decided known = decisions.find(query.id());
+        if (known == null && attempt == null) {
+            start(query, timeoutMs, reply);
+        } else if (known != null && known.settled()) {
+            reply.accept(answer(query, known.query(), known.record()));
+        } else {
+            ask(new Entry.Read(query.id()), query.id(), reply, found -> answer(query, found.query(), found.record()));
+        }
+    }
+
+    /** Reads, completes or cancels. */
+    public void act(Entry entry, String id, Consumer<Answer> reply) {
+        ask(entry, id, reply, found -> new Answer.Recorded(found.record()));
+    }
+
+    public void renew(String id, Consumer<Answer> reply) {
+        ask(
+                new Entry.Renew(id),
+                id,
+                reply,
+                found -> found.record().mayRun()
+                        ? new Answer.Recorded(found.record())
+                        : new Answer.Conflict(found.record()));
+    }
+
+    public void quote(Query query, Consumer<Answer> reply) {
+        Attempt attempt = open(query, true, reply);
+        if (attempt != null) {
+            attempt.callers.add(new Attempt.Caller(query, reply, 0));
+            quotes.add(attempt);
+        }
+    }
+
+    /** Those that are being planned, secured or committed, and those that wait. */
+    public int undecidedCount() {
+        return undecided.size();
+    }
+
+    public void resign() {
+        undecided.values().forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
+        quotes.forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
+        undecided.clear();
+        quotes.clear();
+    }
+
+    private void start(Query query, long timeoutMs, Consumer<Answer> reply) {
+        Attempt attempt = open(query, false, reply);
+        if (attempt != null) {
+            undecided.put(query.id(), attempt);
+            join(attempt, query, timeoutMs, reply);
+        }
+    }
+
+    /** Null if the query is turned away at the door, and has had its reply. */
+    private @Nullable Attempt open(Query query, boolean isQuote, Consumer<Answer> reply) {
+        Answer obstacle = obstacle(query);
+        if (obstacle != null) {
+            reply.accept(obstacle);
+            return null;
+        }
+        TenantLimit rules = context.states().estate().rulesOf(query.tenant());
+        Attempt attempt = new Attempt(
+                query,
+                rules.value(query),
+                isQuote ? 0 : rules.maxWaitS(query),
+                context.time().stamp(),
+                isQuote);
+        if (!memory.tryAdd(attempt)) {
+            reply.accept(OVER_ITS_SHARE);
+            return null;
+        }
+        pipeline.start(attempt);
+        return attempt;
+    }
+
+    private @Nullable Answer obstacle(Query query) {
+        LedgerView view = context.states().books();
+        if (view.fenced(view.cell())) {
+            return new Answer.Gone("This ID's cell is fenced. Use an ID with the @SITE of another cell.");
+        }
+        if (pipeline.isOverloaded(query.tenant())) {
+            return Leader.OVERLOADED;
+        }
+        try {
+            view.estate().checkSites(query);
+            Takeovers.check(query, view.estate(), decisions);
+            return null;
+        } catch (InvalidInputException fault) {
+            return new Answer.Invalid(fault.field(), fault.problem());
+        }
+    }
+
+    private void join(Attempt attempt, Query query, long timeoutMs, Consumer<Answer> reply) {
+        if (attempt.callers.size() >= MAX_CALLERS_PER_ID) {
+            tellPending(attempt.callers.remove(0));
+        }
+        Attempt.Caller caller =
+                new Attempt.Caller(query, reply, context.proposals().nextSeq());
+        attempt.callers.add(caller);
+        if (attempt.mayWait() || timeoutMs < SURELY_DECIDED_MS) {
+            caller.timeout = context.time().timeout(context.time().now() + timeoutMs * Timeline.MILLISECOND, () -> {
+                if (attempt.callers.remove(caller)) {
+                    tellPending(caller);
+                }
+            });
+        }
+    }
+
+    /** Only a commit since the request came shows that no later leader has decided the ID. */
+    private void tellPending(Attempt.Caller caller) {
+        Answer pending = new Answer.Pending(caller.query.id());
+        if (context.proposals().hasApplied(caller.nextSeq)) {
+            caller.reply.accept(pending);
+        } else {
+            context.proposals()
+                    .add(
+                            new Entry.Read(caller.query.id()),
+                            caller.reply,
+                            outcome -> outcome instanceof Outcome.Found found
+                                    ? answer(caller.query, found.query(), found.record())
+                                    : pending);
+        }
+    }
+
+    private void ask(Entry entry, String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
+        context.proposals().add(entry, reply, outcome -> {
+            if (outcome instanceof Outcome.Found found) {
+                decided(found);
+                return answer.apply(found);
+            }
+            return undecided.containsKey(id) ? new Answer.Pending(id) : new Answer.Unknown(id);
+        });
+    }
+
+    @Override
+    public void decided(Outcome.Found found) {
+        Attempt attempt = undecided.remove(found.record().id());
+        if (attempt != null) {
+            memory.remove(attempt);
+            pipeline.finish(attempt);
+            attempt.callers.forEach(caller -> caller.answer(answer(caller.query, found.query(), found.record())));
+            attempt.callers.clear();
+        }
+    }
+
+    @Override
+    public void dismissed(Attempt attempt, Answer answer) {
+        if (attempt.isQuote) {
+            quotes.remove(attempt);
+        } else {
+            undecided.remove(attempt.query.id());
+        }
+        memory.remove(attempt);
+        answerAll(attempt, answer);
+    }
+
+    private static void answerAll(Attempt attempt, Answer answer) {
+        attempt.callers.forEach(caller -> caller.answer(answer));
+        attempt.callers.clear();
+    }
+
+    /** The rejection of an ID that was cancelled before any query came answers every query. */
+    private static Answer answer(Query asked, @Nullable Query recorded, QueryRecord record) {
+        return recorded == null || asked.repeats(recorded) ? new Answer.Recorded(record) : new Answer.Conflict(record);
+    }
+}

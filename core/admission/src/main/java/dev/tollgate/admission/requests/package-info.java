@@ -1,0 +1,2 @@
+/** Answers clients and operators. */
+package dev.tollgate.admission.requests;

@@ -1,0 +1,60 @@
+package dev.tollgate.admission.scheduling;
+
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Decision;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A placement that counts against the room while its proofs of life and its loans are gathered. */
+public final class Booking {
+    /** What becomes of bookings. */
+    public interface Listener {
+        /** Nothing is missing any more. */
+        void secured(Booking booking);
+
+        /** It cannot be secured, because of this stock. */
+        void failed(Booking booking, ResourceState state);
+    }
+
+    public final Attempt attempt;
+    public final Decision.Admission admission;
+    public final Claims claims;
+    /** See {@link Plan}. */
+    final @Nullable Map<String, Long> guaranteed;
+    /** By claim: whether the cell holds it. */
+    public final boolean[] earmarked;
+    /** By claim: whether it counts against the room yet. */
+    public final boolean[] asked;
+    /** Only probes from this stamp on count. */
+    public final long provenSince;
+
+    /** The proofs and loans that have yet to come. */
+    public int missing;
+    /** False once it is proposed or given up. */
+    public boolean open = true;
+
+    public Timeline.Timeout timeout = Timeline.Timeout.NONE;
+
+    Booking(
+            Attempt attempt,
+            Decision.Admission admission,
+            Claims claims,
+            @Nullable Map<String, Long> guaranteed,
+            long provenSince) {
+        this.guaranteed = guaranteed;
+        this.attempt = attempt;
+        this.admission = admission;
+        this.claims = claims;
+        this.provenSince = provenSince;
+        asked = new boolean[claims.size()];
+        earmarked = new boolean[claims.size()];
+    }
+
+    public void gotOne(Listener listener) {
+        if (--missing == 0 && open) {
+            listener.secured(this);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.tollgate.admission.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.state.Timeline;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The queries that are due to be planned. Each tenant has its own queue, and the one that has had least planning time
+ * goes next: start-time fair queueing. So a tenant that floods the cell delays, and is refused for, only its own queue.
+ */
+public final class Intake {
+    /** Planning yields after this long, so that renewals, echoes and commits do not wait behind a backlog. */
+    public static final long TURN = 5 * Timeline.MILLISECOND;
+
+    /** What a plan is taken to cost until it has been timed, and at least. */
+    private static final long TIME_PER_INPUT = 10;
+
+    /** Past this delay a tenant's new queries are refused at once, since a queue that only grows helps nobody. */
+    private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
+
+    private static final class Lane implements Comparable<Lane> {
+        /** Those that were planned before, which go first. */
+        final Deque<Attempt> again = new ArrayDeque<>(2);
+
+        final Deque<Attempt> arrivals = new ArrayDeque<>(2);
+        final long order;
+        /** The planning time that it has had, counted on from that of the lane that was being served when it came. */
+        long served;
+
+        Lane(long order, long served) {
+            this.order = order;
+            this.served = served;
+        }
+
+        boolean isEmpty() {
+            return again.isEmpty() && arrivals.isEmpty();
+        }
+
+        @Override
+        public int compareTo(Lane other) {
+            return served != other.served ? Long.compare(served, other.served) : Long.compare(order, other.order);
+        }
+    }
+
+    private final Timeline time;
+    private final Map<String, Lane> lanes = new HashMap<>();
+    private long virtualTime;
+    private long lanesMade;
+    private int size;
+
+    Intake(Timeline time) {
+        this.time = time;
+    }
+
+    void add(Attempt attempt) {
+        queueOf(attempt).add(attempt);
+        size++;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** Takes a turn's worth, in fair order. Report each to {@link #planned} or {@link #putBack}. */
+    List<Attempt> takeTurn() {
+        List<Attempt> due = new ArrayList<>();
+        PriorityQueue<Lane> next = new PriorityQueue<>();
+        // An idle lane is kept while it is ahead, so that pausing for a moment does not clear a tenant's debt.
+        lanes.values().removeIf(lane -> lane.isEmpty() && (lane.served <= virtualTime || lanes.size() > 2 * size + 64));
+        for (Lane lane : lanes.values()) {
+            if (!lane.isEmpty()) {
+                next.add(lane);
+            }
+        }
+        virtualTime = next.isEmpty() ? virtualTime : next.element().served;
+        for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
+            Lane lane = next.remove();
+            Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
+            size--;
+            due.add(attempt);
+            lane.served += estimate(attempt);
+            taken += estimate(attempt);
+            if (!lane.isEmpty()) {
+                next.add(lane);
+            }
+        }
+        return due;
+    }
+
+    void planned(Attempt attempt, long took) {
+        if (took > estimate(attempt)) {
+            requireNonNull(lanes.get(attempt.query.tenant())).served += took - estimate(attempt);
+        }
+    }
+
+    /** The turn ran out before these were planned. */
+    void putBack(List<Attempt> unplanned) {
+        List<Attempt> newestFirst = new ArrayList<>(unplanned);
+        newestFirst.sort((one, other) -> Long.compare(other.arrivedAt, one.arrivedAt));
+        for (Attempt attempt : newestFirst) {
+            queueOf(attempt).addFirst(attempt);
+            requireNonNull(lanes.get(attempt.query.tenant())).served -= estimate(attempt);
+            size++;
+        }
+    }
+
+    boolean isOverloaded(String tenant) {
+        Lane lane = lanes.get(tenant);
+        return lane != null && delay(lane) > MAX_DELAY;
+    }
+
+    Set<String> overloadedTenants() {
+        return longestDelay() <= MAX_DELAY
+                ? Set.of()
+                : lanes.keySet().stream().filter(this::isOverloaded).collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** How long any query has waited for its first plan. */
+    long longestDelay() {
+        long longest = 0;
+        if (size > 0) {
+            for (Lane lane : lanes.values()) {
+                longest = Math.max(longest, delay(lane));
+            }
+        }
+        return longest;
+    }
+
+    private long delay(Lane lane) {
+        return lane.arrivals.isEmpty() ? 0 : time.now() - lane.arrivals.element().arrivedAt;
+    }
+
+    private Deque<Attempt> queueOf(Attempt attempt) {
+        Lane lane = lanes.get(attempt.query.tenant());
+        if (lane == null) {
+            lane = new Lane(lanesMade++, virtualTime);
+            lanes.put(attempt.query.tenant(), lane);
+        }
+        lane.served = lane.isEmpty() ? Math.max(lane.served, virtualTime) : lane.served;
+        return attempt.wasPlanned() ? lane.again : lane.arrivals;
+    }
+
+    private static long estimate(Attempt attempt) {
+        return TIME_PER_INPUT * attempt.query.inputs().size();
+    }
+}

@@ -1,0 +1,468 @@
+package dev.tollgate.admission.scheduling;
+
+import static dev.tollgate.admission.scheduling.Attempt.State.COMMITTING;
+import static dev.tollgate.admission.scheduling.Attempt.State.DONE;
+import static dev.tollgate.admission.scheduling.Attempt.State.PLANNING;
+import static dev.tollgate.admission.scheduling.Attempt.State.SECURING;
+import static dev.tollgate.admission.scheduling.Attempt.State.WAITING;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.liveness.ProofOfLife;
+import dev.tollgate.admission.liveness.StallDetector;
+import dev.tollgate.admission.loans.Earmarks;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.waiting.CheaperLater;
+import dev.tollgate.admission.waiting.Holds;
+import dev.tollgate.admission.waiting.WaitingRoom;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.placement.Verdict;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of a query. Every change of an {@link Attempt.State} is made here, and every deadline is {@link TimeoutPolicy}'s.
+ *
+ * <pre>
+ *              +-- 2. book --> SECURING -- 3. propose --+
+ * PLANNING ----+-- 4. wait --> WAITING                  +--> COMMITTING --> DONE
+ *  1. plan     +-- 5. reject ---------------------------+
+ * </pre>
+ *
+ * A booking that falls through, a wait that ends and an admission that the ledger refuses all lead back to PLANNING.
+ */
+public final class Pipeline implements Booking.Listener {
+    /** How an attempt ends. */
+    public interface Listener {
+        void decided(Outcome.Found found);
+
+        /** It gets this answer, and nothing of it was proposed. */
+        void dismissed(Attempt attempt, Answer answer);
+    }
+
+    /** A turn plans few waiting queries, so that new ones do not wait behind those. */
+    private static final int WAITERS_PER_TURN = 8;
+
+    /** Waiting queries that are slow to plan get a quarter of the leader's time. */
+    private static final int REST_PER_PLANNING_TIME = 3;
+
+    /** Near a full resource many drafts fall, and those too are best planned again side by side. */
+    private static final int DRAFTING_ROUNDS = 3;
+
+    /** Fewer queries than this are planned in the order in which they came. */
+    private static final int CROWD = 8;
+
+    /** Of a crowd that comes together, those that take least for their value have the room first. */
+    private static final Comparator<Attempt> LEAST_BULKY = Comparator.comparingDouble(attempt -> attempt.bulk);
+
+    private final LeaderContext context;
+    private final ResourceStates states;
+    private final Timeline time;
+    private final TimeoutPolicy timeouts;
+    private final GuardedPricing pricing;
+    private final Listener listener;
+    private final Intake intake;
+    private final TenantPlanner tenants;
+    private final Drafts drafts;
+    private final RunningQueries running;
+    private final Holds holds;
+    private final WaitingRoom waitingRoom;
+    private final CheaperLater cheaperLater;
+    private final Earmarks earmarks;
+    private final Takeovers takeovers;
+    private final StallDetector stalls;
+    private final ProofOfLife proofs;
+    private final Deque<Booking> secured = new ArrayDeque<>();
+    private long slowTurnAt = Timeline.LONG_AGO;
+    private long waitersRestUntil = Timeline.LONG_AGO;
+
+    public Pipeline(LeaderContext context, Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        states = context.states();
+        time = context.time();
+        timeouts = context.timeouts();
+        pricing = context.pricing();
+        intake = new Intake(time);
+        tenants = new TenantPlanner(states);
+        drafts = new Drafts(context);
+        running = new RunningQueries(time);
+        holds = new Holds(context, running);
+        waitingRoom = new WaitingRoom(context, running, holds, this::timeIsUp);
+        cheaperLater = new CheaperLater(context, running);
+        earmarks = new Earmarks(states, time, this);
+        takeovers = new Takeovers(context);
+        stalls = new StallDetector(context);
+        proofs = new ProofOfLife(context, stalls, this);
+        ageDemand();
+    }
+
+    public void start(Attempt attempt) {
+        attempt.expectedS = pricing.expectedS(attempt.query);
+        attempt.bulk = attempt.query.cores() * attempt.expectedS / attempt.value;
+        intake.add(attempt);
+    }
+
+    /** One turn of planning: new queries in fair order, and then some that have waited. */
+    public void planSome() {
+        long before = context.outbox().stopwatch();
+        if (!intake.isEmpty() && !context.proposals().backedUp()) {
+            planArrivals(intake.takeTurn());
+        }
+        if (waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
+            planWaiters();
+        }
+        if (context.outbox().stopwatch() - before > 2 * Intake.TURN) {
+            slowTurnAt = time.now();
+        }
+    }
+
+    /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */
+    public boolean plansAreSlow() {
+        return time.now() - slowTurnAt < Timeline.SECOND;
+    }
+
+    /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
+    private void plan(Attempt attempt, @Nullable Plan draft) {
+        Query query = attempt.query;
+        holds.giveBack(attempt);
+        Plan plan = draft != null ? draft : planNow(query, attempt.value);
+        if (plan.verdict() instanceof Verdict.Refuse refuse
+                && !attempt.isQuote
+                && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
+            plan = planNow(query, attempt.value);
+        }
+        if (attempt.isQuote) {
+            dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
+            return;
+        }
+        if (!attempt.wasPlanned()) {
+            noteFirstPlan(attempt, plan);
+        }
+        if (plan.verdict() instanceof Verdict.Place place) {
+            Decision.Rejection cheaper =
+                    cheaperLater.worthWaitingFor(attempt, place.admission().placement());
+            if (cheaper == null) {
+                book(attempt, place.admission(), plan);
+            } else {
+                await(attempt, cheaper, CheaperLater.givesUpAt(attempt));
+            }
+        } else {
+            waitOrReject(attempt, ((Verdict.Refuse) plan.verdict()).rejection());
+        }
+    }
+
+    /** Step 2. Counts the placement against the room at once, and sends for its probes and loans. */
+    private void book(Attempt attempt, Decision.Admission admission, Plan plan) {
+        Claims claims = plan.claims();
+        attempt.moveTo(SECURING);
+        // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
+        long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
+        Booking booking =
+                new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), plan.guaranteed(), provenSince);
+        attempt.booking = booking;
+        running.add(attempt.query, claims, attempt.expectedS);
+        timeouts.foundRoom(attempt);
+        earmarks.book(booking);
+        proofs.require(booking);
+        if (booking.missing == 0) {
+            secured(booking);
+        }
+        // With less time than a silence takes, it may fail with nothing silent. The last setback is then the cause.
+        long timeLeft = timeouts.timeToSecure(attempt);
+        Decision.Rejection cause =
+                timeLeft < timeouts.silenceLimit() && attempt.failedPlans > 0 ? attempt.lastSetback : null;
+        booking.timeout = time.timeout(time.now() + timeLeft, () -> timeOut(booking, cause));
+    }
+
+    /** Step 3. Bookings wait here and not in a gathering batch, so no pause falls between their last check and the log. */
+    public void proposeSecured() {
+        while (!secured.isEmpty() && context.proposals().gathersUntil() <= time.now()) {
+            Booking booking = secured.remove();
+            if (booking.open && stillGood(booking)) {
+                booking.open = false;
+                booking.attempt.moveTo(COMMITTING);
+                context.proposals()
+                        .add(
+                                new Entry.Admit(booking.attempt.query, booking.admission, booking.guaranteed),
+                                outcome -> committed(booking, outcome));
+            }
+        }
+    }
+
+    /** Steps 4 and 5. A refusal is final once the query has no time left, unless this leader's load may be its cause. */
+    private void waitOrReject(Attempt attempt, Decision.Rejection refusal) {
+        long finalAt = timeouts.finalAt(attempt, refusal);
+        if (finalAt > time.now()) {
+            await(attempt, refusal, finalAt);
+        } else if (refusal.reason().equals(Reasons.UNREACHABLE) && stalls.doubts(refusal)) {
+            dismiss(attempt, Leader.OVERLOADED);
+        } else {
+            attempt.moveTo(COMMITTING);
+            pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
+            context.proposals()
+                    .add(
+                            new Entry.Reject(attempt.query, refusal),
+                            outcome -> listener.decided((Outcome.Found) outcome));
+        }
+    }
+
+    private void await(Attempt attempt, Decision.Rejection refusal, long until) {
+        attempt.moveTo(WAITING);
+        attempt.waits++;
+        attempt.failedPlans = 0;
+        attempt.lastSetback = refusal;
+        waitingRoom.add(attempt, refusal, until);
+    }
+
+    private void timeIsUp(Attempt attempt) {
+        wake(attempt);
+        intake.add(attempt);
+    }
+
+    private void wake(Attempt attempt) {
+        waitingRoom.remove(attempt);
+        attempt.moveTo(PLANNING);
+    }
+
+    @Override
+    public void secured(Booking booking) {
+        secured.add(booking);
+    }
+
+    @Override
+    public void failed(Booking booking, ResourceState state) {
+        if (booking.open) {
+            fallThrough(booking.attempt, Refusals.lost(booking, state));
+        }
+    }
+
+    private void timeOut(Booking booking, Decision.@Nullable Rejection cause) {
+        if (booking.open) {
+            fallThrough(booking.attempt, cause != null ? cause : Refusals.timedOut(booking));
+        }
+    }
+
+    private void committed(Booking booking, Outcome outcome) {
+        Attempt attempt = booking.attempt;
+        if (outcome instanceof Outcome.Found found) {
+            if (found.first()) {
+                dropBooking(attempt);
+                pricing.admitted(attempt.query, booking.admission.placement(), time.nowS());
+            }
+            listener.decided(found);
+        } else if (!attempt.is(DONE)) {
+            fallThrough(attempt, Refusals.overtaken(booking));
+        }
+    }
+
+    private void fallThrough(Attempt attempt, Decision.Rejection cause) {
+        abandonBooking(attempt);
+        attempt.moveTo(PLANNING);
+        attempt.failedPlans++;
+        attempt.lastSetback = cause;
+        if (timeouts.mayPlanAgain(attempt)) {
+            intake.add(attempt);
+        } else {
+            waitOrReject(attempt, cause);
+        }
+    }
+
+    private void dismiss(Attempt attempt, Answer answer) {
+        finish(attempt);
+        listener.dismissed(attempt, answer);
+    }
+
+    /** The ID has its decision, whether from this attempt or from a cancellation. */
+    public void finish(Attempt attempt) {
+        if (attempt.waits > 0) {
+            waitingRoom.remove(attempt);
+            holds.giveBack(attempt);
+        }
+        abandonBooking(attempt);
+        attempt.moveTo(DONE);
+    }
+
+    public void released(Decided ended) {
+        Query query = Objects.requireNonNull(ended.query());
+        running.remove(query.id());
+        pricing.released(query, ((Decision.Admission) ended.decision()).placement(), time.nowS());
+    }
+
+    /** Lets bookings and waiting queries react to a change of the resource. */
+    public void review(ResourceState state) {
+        earmarks.review(state);
+        waitingRoom.review(state);
+    }
+
+    public void sweep(long period) {
+        stalls.review(period, intake.longestDelay());
+        proofs.sweep();
+    }
+
+    public long nextDue() {
+        long proposal = secured.isEmpty() ? Timeline.NEVER : context.proposals().gathersUntil();
+        long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
+        long plan = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
+        return Math.min(proofs.nextRound(), Math.min(proposal, plan));
+    }
+
+    public ProofOfLife proofs() {
+        return proofs;
+    }
+
+    public WaitingRoom waitingRoom() {
+        return waitingRoom;
+    }
+
+    public boolean isOverloaded(String tenant) {
+        return intake.isOverloaded(tenant);
+    }
+
+    public Set<String> overloadedTenants() {
+        return intake.overloadedTenants();
+    }
+
+    private void planArrivals(List<Attempt> due) {
+        due.removeIf(attempt -> attempt.is(DONE));
+        if (due.size() >= CROWD) {
+            due.sort(LEAST_BULKY);
+        }
+        long turnEnds = context.outbox().stopwatch() + Intake.TURN;
+        List<Attempt> left = due;
+        for (int round = 0; round < DRAFTING_ROUNDS && drafts.make(left, turnEnds); round++) {
+            left = bookDrafts(left);
+        }
+        for (int place = 0; place < left.size(); place++) {
+            long before = context.outbox().stopwatch();
+            if (before > turnEnds && (place > 0 || left.size() < due.size())) {
+                intake.putBack(left.subList(place, left.size()));
+                return;
+            }
+            Attempt attempt = left.get(place);
+            plan(attempt, null);
+            attempt.planningTime = context.outbox().stopwatch() - before;
+            intake.planned(attempt, attempt.planningTime);
+        }
+    }
+
+    /** Returns those that had no draft, or whose draft has fallen. */
+    private List<Attempt> bookDrafts(List<Attempt> drafted) {
+        List<Attempt> left = new ArrayList<>();
+        for (int place = 0; place < drafted.size(); place++) {
+            Attempt attempt = drafted.get(place);
+            Plan draft = drafts.standing(place);
+            if (draft == null) {
+                left.add(attempt);
+            } else {
+                plan(attempt, checked(attempt.query, draft));
+                intake.planned(attempt, attempt.planningTime);
+            }
+        }
+        return left;
+    }
+
+    /** One at a time, so that each sees what those before it have left. */
+    private void planWaiters() {
+        long took = 0;
+        for (int planned = 0; planned < WAITERS_PER_TURN && took < Intake.TURN; planned++) {
+            Attempt attempt = context.proposals().backedUp() ? null : waitingRoom.next();
+            if (attempt == null) {
+                break;
+            }
+            long before = context.outbox().stopwatch();
+            wake(attempt);
+            plan(attempt, null);
+            attempt.planningTime = context.outbox().stopwatch() - before;
+            took += attempt.planningTime;
+        }
+        waitersRestUntil = time.now() + (took < Intake.TURN ? 0 : REST_PER_PLANNING_TIME * took);
+    }
+
+    private Plan planNow(Query query, double threshold) {
+        return takeovers.plan(query, () -> checked(query, tenants.plan(query, threshold, pricing::plan)));
+    }
+
+    /** Adds what the planner does not see: quotas, and cells that do not answer. */
+    private Plan checked(Query query, Plan draft) {
+        Decision.Rejection refusal;
+        if (draft.verdict() instanceof Verdict.Refuse refuse) {
+            refusal = Refusals.blameSilentOwner(
+                    query, Refusals.blameCoreQuota(query, refuse.rejection(), states), states);
+        } else {
+            refusal = Refusals.overQuota(query, draft.claims(), states);
+        }
+        return refusal == null ? draft : Plan.refusing(refusal);
+    }
+
+    private void noteFirstPlan(Attempt attempt, Plan plan) {
+        attempt.deadline = timeouts.deadlineOf(attempt);
+        pricing.planned(attempt.query, attempt.value, plan.verdict(), time.nowS());
+        Claims claims = plan.claims();
+        for (int claim = 0; claim < claims.size(); claim++) {
+            states.get(claims.resources()[claim]).demand.add(attempt.value, claims.amounts()[claim], attempt.expectedS);
+        }
+        if (plan.verdict() instanceof Verdict.Refuse refuse
+                && refuse.rejection().retryable()
+                && !attempt.mayWait()) {
+            for (Decision.Blocker blocker : refuse.rejection().blockedBy()) {
+                states.named(blocker.resource()).demand.add(attempt.value, blocker.needed(), attempt.expectedS);
+            }
+        }
+    }
+
+    private void ageDemand() {
+        time.at(time.now() + Timeline.SECOND, () -> {
+            for (int resource = 0; resource < states.count(); resource++) {
+                states.get(resource).demand.age();
+            }
+            ageDemand();
+        });
+    }
+
+    private boolean stillGood(Booking booking) {
+        if (time.now() - booking.provenSince > ProofOfLife.MAX_AGE) {
+            timeOut(booking, null);
+        }
+        for (int resource : booking.claims.resources()) {
+            if (states.get(resource).overdrawn()) {
+                failed(booking, states.get(resource));
+            }
+        }
+        takeovers.overdrawn(booking).forEach(state -> failed(booking, state));
+        return booking.open;
+    }
+
+    private void abandonBooking(Attempt attempt) {
+        if (attempt.booking != null) {
+            running.remove(attempt.query.id());
+            dropBooking(attempt);
+        }
+    }
+
+    private void dropBooking(Attempt attempt) {
+        if (attempt.booking != null) {
+            earmarks.drop(attempt.booking);
+            attempt.booking = null;
+        }
+    }
+
+    private static Decision decisionOf(Verdict verdict) {
+        return verdict instanceof Verdict.Place place ? place.admission() : ((Verdict.Refuse) verdict).rejection();
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tollgate.admission.scheduling;
+
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rejections that the leader makes itself, for what the planner does not see. */
+final class Refusals {
+    private Refusals() {}
+
+    /** The tenant's quota that the claims would exceed, if any. */
+    static Decision.@Nullable Rejection overQuota(Query query, Claims claims, ResourceStates states) {
+        for (int claim = 0; claim < claims.size(); claim++) {
+            ResourceState state = states.get(claims.resources()[claim]);
+            long needed = claims.amounts()[claim];
+            if (state.resource.kind() == Resource.Kind.QUOTA && needed > state.free()) {
+                return needed <= state.capacity() || state.resource.isPool()
+                        ? lost(query, state, needed)
+                        : exceedsQuota(query, state, needed);
+            }
+        }
+        return null;
+    }
+
+    /** No price or wait helps a query whose cores alone exceed its tenant's quota, wherever it would run. */
+    static Decision.Rejection blameCoreQuota(Query query, Decision.Rejection refusal, ResourceStates states) {
+        TenantLimit limit = states.estate().limitOf(query.tenant());
+        if (!refusal.retryable() || limit == null || limit.maxCores() == null) {
+            return refusal;
+        }
+        ResourceState quota = states.named(Resource.coreQuotaName(limit.name()));
+        long needed = (long) (query.cores() * 1000);
+        return needed > quota.capacity() ? exceedsQuota(query, quota, needed) : refusal;
+    }
+
+    /** The booking fell through, because of this stock. */
+    static Decision.Rejection lost(Booking booking, ResourceState state) {
+        long needed = 0;
+        for (int claim = 0; claim < booking.claims.size(); claim++) {
+            needed += booking.claims.resources()[claim] == state.index
+                    ? booking.claims.amounts()[claim]
+                    : 0;
+        }
+        return lost(booking.attempt.query, state, needed);
+    }
+
+    static Decision.Rejection leaseTooLong(Query query, TenantLimit limit) {
+        String message = "lease_s is above the tenant's max_lease_s of " + limit.maxLeaseS()
+                + ". Take a shorter lease and renew it.";
+        return new Decision.Rejection(query.id(), Reasons.OVER_QUOTA, false, null, List.of(), message);
+    }
+
+    /** The planner would advise raising {@code max_usd}, which cannot help. */
+    static Decision.Rejection blameBillCap(Decision.Rejection refusal, TenantLimit limit) {
+        if (!refusal.reason().equals(Reasons.OVER_BUDGET)) {
+            return refusal;
+        }
+        String message = "The transfers would cost more than the tenant's max_query_usd of " + limit.maxQueryUsd()
+                + (refusal.retryable() ? ". Try later, set max_wait_s," : ". Move less data,")
+                + " or ask for a higher cap.";
+        return new Decision.Rejection(
+                refusal.id(), Reasons.OVER_BUDGET, refusal.retryable(), null, refusal.blockedBy(), message);
+    }
+
+    static Decision.Rejection plannerFailed(Query query) {
+        String message =
+                "The planner failed on this query, which is a bug. The leader's log has the cause: please report it.";
+        return new Decision.Rejection(query.id(), Reasons.INTERNAL_ERROR, false, null, List.of(), message);
+    }
+
+    static Decision.Rejection timedOut(Booking booking) {
+        String message =
+                "A site, link or cell that the placement needs did not answer in time. Try later, or set max_wait_s.";
+        return new Decision.Rejection(booking.admission.id(), Reasons.UNREACHABLE, true, null, List.of(), message);
+    }
+
+    /** The ledger refused the admission, because a change of topology got into the log first. */
+    static Decision.Rejection overtaken(Booking booking) {
+        String message = "The estate changed while the query was placed. Try again, or set max_wait_s.";
+        return new Decision.Rejection(booking.admission.id(), Reasons.NO_CAPACITY, true, null, List.of(), message);
+    }
+
+    /** To the planner, room that cannot be borrowed from a silent cell looks full. This names the real cause. */
+    static Decision.Rejection blameSilentOwner(Query query, Decision.Rejection refusal, ResourceStates states) {
+        if (refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.CONGESTED)) {
+            for (Decision.Blocker blocker : refusal.blockedBy()) {
+                ResourceState state = states.named(blocker.resource());
+                if (state.ownerSilent && blocker.needed() > blocker.free()) {
+                    return lost(query, state, blocker.needed());
+                }
+            }
+        }
+        return refusal;
+    }
+
+    private static Decision.Rejection lost(Query query, ResourceState state, long needed) {
+        String name = state.resource.name();
+        String cure = " Try later, or set max_wait_s.";
+        if (!state.reachable) {
+            return blocked(query, Reasons.UNREACHABLE, true, state, needed, name + " does not answer." + cure);
+        }
+        if (state.ownerSilent) {
+            return blocked(
+                    query,
+                    Reasons.UNREACHABLE,
+                    true,
+                    state,
+                    needed,
+                    "The cell that owns " + name + " does not answer." + cure);
+        }
+        if (state.resource.isBudget()) {
+            String message = "The bill would take the tenant past its budget " + name
+                    + ". Wait for the next period, move less data, or ask for a higher budget.";
+            return blocked(query, Reasons.OVER_BUDGET, true, state, needed, message);
+        }
+        return state.resource.isTenantQuota()
+                ? blocked(
+                        query,
+                        Reasons.OVER_QUOTA,
+                        true,
+                        state,
+                        needed,
+                        "The tenant's other queries hold its quota " + name + "." + cure)
+                : blocked(
+                        query,
+                        Reasons.NO_CAPACITY,
+                        true,
+                        state,
+                        needed,
+                        "Other queries took the room on " + name + " first." + cure);
+    }
+
+    private static Decision.Rejection exceedsQuota(Query query, ResourceState quota, long needed) {
+        String message = "The query alone exceeds the quota " + quota.resource.name()
+                + ". Make it smaller, or ask for a higher quota.";
+        String reason = quota.resource.isBudget() ? Reasons.OVER_BUDGET : Reasons.OVER_QUOTA;
+        return blocked(query, reason, false, quota, needed, message);
+    }
+
+    private static Decision.Rejection blocked(
+            Query query, String reason, boolean retryable, ResourceState state, long needed, String message) {
+        Decision.Blocker blocker = new Decision.Blocker(state.resource.name(), needed, state.free());
+        return new Decision.Rejection(query.id(), reason, retryable, null, List.of(blocker), message);
+    }
+}

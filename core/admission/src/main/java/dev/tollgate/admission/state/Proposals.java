@@ -1,0 +1,140 @@
+package dev.tollgate.admission.state;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.Outbox;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.Query;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Gathers entries into batches for the log, and hands each outcome to whoever proposed the entry. */
+public final class Proposals {
+    /** Counted in entries plus inputs and parts, to keep a batch's bytes within what the log takes. */
+    private static final int MAX_BATCH_WEIGHT = 4000;
+    /** Entries gather this long for each batch that is under way. The log is dear by the batch, so a slow one gets fewer. */
+    private static final long GATHER_TIME = Timeline.MILLISECOND;
+
+    private static final long MAX_GATHER_TIME = 20 * Timeline.MILLISECOND;
+
+    public static final int MAX_UNAPPLIED = 20_000;
+
+    /** Told what became of one entry. */
+    @FunctionalInterface
+    public interface Listener {
+        void applied(Outcome outcome);
+
+        /** The leader resigned first, and the entry may or may not commit. */
+        default void abandoned() {}
+    }
+
+    private final long epoch;
+    private final Timeline time;
+    private final ResourceStates states;
+    private final Outbox outbox;
+    private final Deque<Listener> listeners = new ArrayDeque<>();
+    private final Deque<Entry> unsent = new ArrayDeque<>();
+    private long lastSeq;
+    private long lastAppliedSeq;
+    private long lastSentAt = Timeline.LONG_AGO;
+
+    Proposals(long epoch, Timeline time, ResourceStates states, Outbox outbox) {
+        this.states = states;
+        this.epoch = epoch;
+        this.time = time;
+        this.outbox = outbox;
+    }
+
+    public void add(Entry entry, Listener listener) {
+        if (entry instanceof Entry.Amend amend) {
+            states.expect(amend.charter());
+        }
+        unsent.add(entry);
+        listeners.add(listener);
+    }
+
+    /** Proposes an entry for a caller, who is told to try again if the leader resigns first. */
+    public void add(Entry entry, Consumer<Answer> reply, Function<Outcome, Answer> answer) {
+        add(entry, new Listener() {
+            @Override
+            public void applied(Outcome outcome) {
+                reply.accept(answer.apply(outcome));
+            }
+
+            @Override
+            public void abandoned() {
+                reply.accept(Leader.RESIGNED);
+            }
+        });
+    }
+
+    /** Whether the log has fallen so far behind that no new query should be planned. */
+    public boolean backedUp() {
+        return listeners.size() > MAX_UNAPPLIED;
+    }
+
+    /** Names the next batch, for {@link #hasApplied}. */
+    public long nextSeq() {
+        return lastSeq + 1;
+    }
+
+    public boolean hasApplied(long seq) {
+        return lastAppliedSeq >= seq;
+    }
+
+    public long nextFlush() {
+        return unsent.isEmpty() ? Timeline.NEVER : gathersUntil();
+    }
+
+    /** From then on, an entry is proposed by the same {@link Leader#advance} that adds it. */
+    public long gathersUntil() {
+        return listeners.size() == unsent.size()
+                ? time.now()
+                : lastSentAt + Math.min(MAX_GATHER_TIME, GATHER_TIME * (lastSeq - lastAppliedSeq));
+    }
+
+    public void flushIfDue(long wallMs) {
+        if (nextFlush() > time.now()) {
+            return;
+        }
+        lastSentAt = time.now();
+        while (!unsent.isEmpty()) {
+            List<Entry> entries = new ArrayList<>();
+            for (int weight = 0; weight < MAX_BATCH_WEIGHT && !unsent.isEmpty(); ) {
+                weight += weight(unsent.element());
+                entries.add(unsent.remove());
+            }
+            outbox.propose(new Batch(epoch, ++lastSeq, wallMs, entries));
+        }
+    }
+
+    public void applied(Applied applied) {
+        lastAppliedSeq++;
+        applied.outcomes().forEach(outcome -> listeners.remove().applied(outcome));
+    }
+
+    public void abandon() {
+        unsent.clear();
+        while (!listeners.isEmpty()) {
+            listeners.remove().abandoned();
+        }
+    }
+
+    private static int weight(Entry entry) {
+        if (entry instanceof Entry.Admit admit) {
+            return weight(admit.query()) + admit.decision().placement().parts().size();
+        }
+        return entry instanceof Entry.Reject reject ? weight(reject.query()) : 1;
+    }
+
+    private static int weight(Query query) {
+        return 1 + query.inputs().size() + query.labels().size();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tollgate.admission.status;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.ledger.Tally;
+import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.Estate;
+import java.util.List;
+
+/**
+ * One cell's committed accounts and present prices. The arrays are by resource. A leader of the first release leaves
+ * out {@code held} and all after it.
+ *
+ * @param borrowed what it holds on loan, in use or idle
+ * @param capacity less unhealthy cores
+ * @param loans those of its own resources that are out
+ * @param held what it keeps free for waiting queries
+ * @param usedByOthers what other cells use, as it last heard
+ * @param withheld of what has moved to it, the most that queries from before the move may still use
+ * @param peers the other cells
+ */
+public record CellReport(
+        int cell,
+        String leader,
+        Tally tally,
+        long live,
+        long waiting,
+        List<Integer> fencedCells,
+        long[] reserved,
+        long[] borrowed,
+        long[] capacity,
+        double[] price,
+        boolean[] reachable,
+        List<CapacityView.LoanView> loans,
+        long[] held,
+        long[] usedByOthers,
+        long[] withheld,
+        List<Contact> peers,
+        List<CapacityView.ReplicaView> replicas) {
+
+    /**
+     * This leader's contact with another cell.
+     *
+     * @param everHeard if not, {@code quietMs} counts from when this leader began
+     * @param termLeftMs until this cell may take back what it has lent to that one, or 0 if there is no such time to come
+     */
+    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs, long termLeftMs) {}
+
+    public CellReport {
+        held = requireNonNullElse(held, new long[reserved.length]);
+        usedByOthers = requireNonNullElse(usedByOthers, new long[reserved.length]);
+        withheld = requireNonNullElse(withheld, new long[reserved.length]);
+        peers = requireNonNullElse(peers, List.of());
+        replicas = requireNonNullElse(replicas, List.of());
+    }
+
+    /** Joins the reports of the cells that answered. */
+    public static CapacityView merge(Estate estate, List<CellReport> reports) {
+        return merge(estate, reports, 0);
+    }
+
+    /** The reports may be {@code waitedMs} old already, after the wait for a cell that did not answer. */
+    public static CapacityView merge(Estate estate, List<CellReport> reports, long waitedMs) {
+        return new MergedReports(estate, reports, waitedMs).view();
+    }
+
+    /** The core knows nothing of replication, so the replica adds this. */
+    public CellReport withReplicas(List<CapacityView.ReplicaView> states) {
+        return new CellReport(
+                cell,
+                leader,
+                tally,
+                live,
+                waiting,
+                fencedCells,
+                reserved,
+                borrowed,
+                capacity,
+                price,
+                reachable,
+                loans,
+                held,
+                usedByOthers,
+                withheld,
+                peers,
+                states);
+    }
+}

@@ -1,0 +1,194 @@
+package dev.tollgate.admission.status;
+
+import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.CapacityView.CellView;
+import dev.tollgate.model.CapacityView.Figures;
+import dev.tollgate.model.CapacityView.LoanView;
+import dev.tollgate.model.CapacityView.ResourceView;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the capacity view from the reports of the cells that answered, and marks what those cannot know. */
+final class MergedReports {
+    /** The cell that heard from a silent one most recently. */
+    private record Witness(CellReport report, long quietMs) {}
+
+    private final Estate estate;
+    private final List<CellReport> reports;
+    private final Map<Integer, CellReport> byCell = new HashMap<>();
+    private final Map<Integer, Witness> witnesses = new HashMap<>();
+    private final List<LoanView> loans = new ArrayList<>();
+    private final List<LoanView> strandedLoans = new ArrayList<>();
+    private final long[] lentOut;
+    private final long[] stranded;
+
+    MergedReports(Estate estate, List<CellReport> reports, long waitedMs) {
+        this.estate = estate;
+        this.reports = reports;
+        lentOut = new long[estate.resourceCount()];
+        stranded = new long[estate.resourceCount()];
+        reports.forEach(report -> byCell.put(report.cell(), report));
+        for (CellReport report : reports) {
+            report.loans().forEach(loan -> addLoanOut(report, loan));
+            addLoansFromSilentOwners(report);
+            for (CellReport.Contact peer : report.peers()) {
+                if (peer.everHeard()) {
+                    witnesses.merge(
+                            peer.cell(),
+                            new Witness(report, peer.quietMs() + waitedMs),
+                            (one, other) -> one.quietMs <= other.quietMs ? one : other);
+                }
+            }
+        }
+    }
+
+    CapacityView view() {
+        List<CellView> cells =
+                IntStream.range(0, estate.cellCount()).mapToObj(this::cell).toList();
+        return new CapacityView(
+                IntStream.range(0, estate.resourceCount())
+                        .filter(estate::isOpen)
+                        .mapToObj(this::resource)
+                        .toList(),
+                cells,
+                loans,
+                Problems.ofEstate(estate, cells, reports, strandedLoans));
+    }
+
+    private void addLoanOut(CellReport owner, LoanView loan) {
+        int resource = estate.resourceIndex(loan.resource());
+        if (resource != Estate.NONE && !estate.isOpen(resource)) {
+            return; // The heir counts it as withheld.
+        }
+        loans.add(loan);
+        int borrower = estate.cellIndex(loan.borrower());
+        if (resource == Estate.NONE) {
+            return;
+        }
+        lentOut[resource] += loan.amount();
+        if (!byCell.containsKey(borrower)
+                || owner.peers().stream().anyMatch(peer -> peer.cell() == borrower && peer.silent())) {
+            stranded[resource] += loan.amount();
+            strandedLoans.add(loan);
+        }
+    }
+
+    private void addLoansFromSilentOwners(CellReport borrower) {
+        for (int index = 0; index < Math.min(estate.resourceCount(), borrower.borrowed().length); index++) {
+            Resource resource = estate.resource(index);
+            if (borrower.borrowed()[index] > 0 && estate.isOpen(index) && !byCell.containsKey(resource.owner())) {
+                loans.add(new LoanView(
+                        resource.name(),
+                        nameOf(resource.owner()),
+                        nameOf(borrower.cell()),
+                        borrower.borrowed()[index]));
+            }
+        }
+    }
+
+    private ResourceView resource(int index) {
+        long reserved = 0;
+        long idle = 0;
+        long held = 0;
+        for (CellReport report : reports) {
+            if (knows(report, index)) {
+                reserved += report.reserved()[index];
+                idle += Math.max(0, report.borrowed()[index] - report.reserved()[index]);
+                held += report.held()[index];
+            }
+        }
+        CellReport owner = byCell.get(estate.resource(index).owner());
+        return owner != null && knows(owner, index)
+                ? fromOwner(index, owner, held)
+                : withoutOwner(index, reserved, idle, held);
+    }
+
+    /** The cells report at different moments, so their sum may count the same room twice, and is capped. */
+    private ResourceView fromOwner(int index, CellReport owner, long held) {
+        Resource resource = estate.resource(index);
+        long possible = owner.reserved()[index] + lentOut[index];
+        long reserved = stranded[index];
+        for (CellReport report : reports) {
+            reserved += knows(report, index) && hears(owner, report) ? report.reserved()[index] : 0;
+        }
+        reserved = Math.min(possible, reserved);
+        return new ResourceView(
+                resource.name(),
+                resource.capacity(),
+                owner.capacity()[index],
+                reserved + owner.withheld()[index],
+                possible - reserved,
+                owner.price()[index],
+                nameOf(resource.owner()),
+                owner.reachable()[index],
+                Figures.FRESH,
+                null,
+                stranded[index],
+                held);
+    }
+
+    private ResourceView withoutOwner(int index, long reservedHere, long idleHere, long held) {
+        Resource resource = estate.resource(index);
+        Witness witness = witnesses.get(resource.owner());
+        @Nullable CellReport last = witness != null && knows(witness.report, index) ? witness.report : null;
+        long lastHeard = last == null ? 0 : last.usedByOthers()[index] + last.reserved()[index];
+        long reserved = Math.max(reservedHere, Math.min(resource.capacity(), lastHeard));
+        return new ResourceView(
+                resource.name(),
+                resource.capacity(),
+                last == null ? resource.capacity() : last.capacity()[index],
+                reserved,
+                Math.min(idleHere, Math.max(0, resource.capacity() - reserved)),
+                last == null ? 0 : last.price()[index],
+                nameOf(resource.owner()),
+                false,
+                last == null ? Figures.UNKNOWN : Figures.OLD,
+                witness == null || last == null ? null : witness.quietMs / 1000.0,
+                0,
+                held);
+    }
+
+    private CellView cell(int cell) {
+        boolean fenced =
+                reports.stream().anyMatch(report -> report.fencedCells().contains(cell));
+        CellReport report = byCell.get(cell);
+        return report == null
+                ? new CellView(nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of())
+                : new CellView(
+                        nameOf(cell),
+                        report.tally().events(),
+                        true,
+                        report.leader(),
+                        fenced,
+                        report.live(),
+                        report.waiting(),
+                        report.tally().admitted(),
+                        report.tally().rejected(),
+                        report.replicas());
+    }
+
+    /** If not, all that it has borrowed is counted already, as stranded. */
+    private static boolean hears(CellReport owner, CellReport borrower) {
+        for (CellReport.Contact peer : owner.peers()) {
+            if (peer.silent() && peer.cell() == borrower.cell()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A cell may not have taken up the latest topology yet. */
+    private static boolean knows(CellReport report, int resource) {
+        return resource < report.reserved().length;
+    }
+
+    private String nameOf(int cell) {
+        return estate.cells().get(cell).name();
+    }
+}

@@ -1,0 +1,207 @@
+package dev.tollgate.admission.status;
+
+import dev.tollgate.model.CapacityView.CellView;
+import dev.tollgate.model.CapacityView.LoanView;
+import dev.tollgate.model.CapacityView.ReplicaView;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Problem;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Names what the cells' reports show to be wrong, in the words that {@code status} and the page both use. */
+public final class Problems {
+    private Problems() {}
+
+    /** All that one cell's leader can tell by itself. */
+    public static List<Problem> seenBy(Estate estate, CellReport report) {
+        List<Problem> found = new ArrayList<>();
+        for (CellReport.Contact peer : silentPeers(report)) {
+            found.add(cellSilent(nameOf(estate, peer.cell())));
+        }
+        List<String> silent = report.peers().stream()
+                .filter(CellReport.Contact::silent)
+                .map(peer -> nameOf(estate, peer.cell()))
+                .toList();
+        found.addAll(stranded(
+                estate,
+                report.loans().stream()
+                        .filter(loan -> silent.contains(loan.borrower()))
+                        .toList(),
+                // A countdown would be logged anew each second, and be wrong by the time that it is read.
+                List.of()));
+        found.addAll(within(estate, report));
+        return found;
+    }
+
+    static List<Problem> ofEstate(
+            Estate estate, List<CellView> cells, List<CellReport> reports, List<LoanView> strandedLoans) {
+        List<Problem> found = new ArrayList<>();
+        cells.stream()
+                .filter(cell -> !cell.reachable() && !cell.fenced())
+                .forEach(cell -> found.add(cellSilent(cell.name())));
+        for (CellReport report : reports) {
+            for (CellReport.Contact peer : silentPeers(report)) {
+                // This node may not have heard of a new cell yet.
+                if (peer.cell() < cells.size() && cells.get(peer.cell()).reachable()) {
+                    String name = nameOf(estate, report.cell());
+                    found.add(new Problem(
+                            Problem.CELLS_APART,
+                            name,
+                            "The cell " + name + " does not hear " + nameOf(estate, peer.cell()) + "."));
+                }
+            }
+        }
+        found.addAll(stranded(estate, strandedLoans, reports));
+        cells.stream().filter(CellView::fenced).forEach(cell -> found.addAll(leftWith(estate, cell.name(), reports)));
+        reports.forEach(report -> found.addAll(within(estate, report)));
+        return found;
+    }
+
+    private static List<CellReport.Contact> silentPeers(CellReport report) {
+        return report.peers().stream()
+                .filter(peer -> peer.silent() && !report.fencedCells().contains(peer.cell()))
+                .toList();
+    }
+
+    private static Problem cellSilent(String cell) {
+        return new Problem(Problem.CELL_SILENT, cell, "The cell " + cell + " does not answer.");
+    }
+
+    private static List<Problem> stranded(Estate estate, List<LoanView> loans, List<CellReport> reports) {
+        Map<String, List<LoanView>> byPair = loans.stream()
+                .collect(Collectors.groupingBy(
+                        loan -> loan.owner() + " " + loan.borrower(), TreeMap::new, Collectors.toList()));
+        List<Problem> found = new ArrayList<>();
+        for (List<LoanView> pair : byPair.values()) {
+            long millicores = total(estate, pair, Resource.Kind.COMPUTE);
+            long kbps = total(estate, pair, Resource.Kind.LINK);
+            List<String> parts = new ArrayList<>();
+            if (millicores > 0) {
+                parts.add(number(millicores / 1e3) + " cores");
+            }
+            if (kbps > 0) {
+                parts.add(number(kbps / 1e6) + " Gbit/s");
+            }
+            if (total(estate, pair, Resource.Kind.QUOTA) > 0) {
+                parts.add("some quota");
+            }
+            String borrower = pair.get(0).borrower();
+            found.add(new Problem(
+                    Problem.ROOM_STRANDED,
+                    borrower,
+                    "Stranded: " + String.join(", ", parts).replaceFirst(", ([^,]*)$", " and $1") + " that "
+                            + pair.get(0).owner() + " lent to " + borrower + "."
+                            + outlook(estate, pair.get(0), reports)));
+        }
+        return found;
+    }
+
+    private static String outlook(Estate estate, LoanView loan, List<CellReport> reports) {
+        return reports.stream()
+                .filter(report -> report.cell() == estate.cellIndex(loan.owner()))
+                .flatMap(report -> silentPeers(report).stream())
+                .filter(peer -> peer.cell() == estate.cellIndex(loan.borrower()) && peer.termLeftMs() > 0)
+                .map(peer -> " The loan lapses in " + (peer.termLeftMs() + 999) / 1000 + " s.")
+                .findFirst()
+                .orElse("");
+    }
+
+    /** What a fenced cell still owns, and what its heirs must still withhold. */
+    private static List<Problem> leftWith(Estate estate, String name, List<CellReport> reports) {
+        int fenced = estate.cellIndex(name);
+        List<Problem> found = new ArrayList<>();
+        if (IntStream.of(estate.ownedBy(fenced))
+                .anyMatch(index -> estate.resource(index).capacity() > 0 && !estate.isLifted(index))) {
+            found.add(new Problem(
+                    Problem.ROOM_STRANDED,
+                    name,
+                    "Stranded: the sites and quotas of the fenced cell " + name
+                            + ". Give them to another with 'tollgate cell'."));
+        }
+        estate.moves().stream()
+                .filter(move -> move.formerOwner() == fenced)
+                .map(move -> estate.successor(move.from()))
+                .filter(heir -> reports.stream()
+                        .anyMatch(report -> heir < report.withheld().length && report.withheld()[heir] > 0))
+                .findFirst()
+                .ifPresent(heir -> found.add(new Problem(
+                        Problem.ROOM_STRANDED,
+                        name,
+                        "Withheld: what the fenced cell " + name + " owned, until "
+                                + estate.moveTo(heir).leasesEndInS() + " s after it moved.")));
+        return found;
+    }
+
+    private static long total(Estate estate, List<LoanView> loans, Resource.Kind kind) {
+        return loans.stream()
+                .filter(loan ->
+                        estate.resource(estate.resourceIndex(loan.resource())).kind() == kind)
+                .mapToLong(LoanView::amount)
+                .sum();
+    }
+
+    /** Those of the cell's own replicas, sites and links. A link is not blamed for a site at its end. */
+    private static List<Problem> within(Estate estate, CellReport report) {
+        List<Problem> found = new ArrayList<>();
+        for (int index = 0; index < Math.min(estate.resourceCount(), report.reachable().length); index++) {
+            Resource resource = estate.resource(index);
+            if (resource.owner() != report.cell() || !estate.isOpen(index)) {
+                continue;
+            }
+            String name = resource.name();
+            if (resource.kind() == Resource.Kind.COMPUTE
+                    && index == estate.compute(resource.from()) // A site that has moved leaves a closed entry behind.
+                    && estate.site(resource.from()).state() != Site.State.RETIRED) {
+                if (!report.reachable()[index]) {
+                    found.add(new Problem(Problem.SITE_UNREACHABLE, name, "The site " + name + " is unreachable."));
+                } else if (report.capacity()[index] < resource.capacity()) {
+                    found.add(new Problem(
+                            Problem.WORKERS_LOST,
+                            name,
+                            "The site " + name + " has lost workers: " + number(report.capacity()[index] / 1e3) + " of "
+                                    + number(resource.capacity() / 1e3) + " cores are healthy."));
+                }
+            } else if (resource.kind() == Resource.Kind.LINK
+                    && resource.capacity() > 0
+                    && !report.reachable()[index]
+                    && answers(estate, report, resource.from())
+                    && answers(estate, report, resource.to())) {
+                found.add(new Problem(Problem.LINK_UNREACHABLE, name, "The link " + name + " is cut."));
+            }
+        }
+        for (ReplicaView replica : report.replicas()) {
+            String who = "The replica " + replica.name();
+            if (replica.state() == ReplicaView.State.SILENT) {
+                found.add(new Problem(Problem.REPLICA_SILENT, replica.name(), who + " does not answer its leader."));
+            } else if (replica.state() == ReplicaView.State.BEHIND) {
+                found.add(new Problem(Problem.REPLICA_BEHIND, replica.name(), who + " is catching up."));
+            }
+        }
+        return found;
+    }
+
+    private static boolean answers(Estate estate, CellReport report, int site) {
+        return report.reachable()[estate.compute(site)];
+    }
+
+    private static String number(double value) {
+        return value >= 100
+                ? String.valueOf(Math.round(value))
+                : BigDecimal.valueOf(value)
+                        .round(new MathContext(3))
+                        .stripTrailingZeros()
+                        .toPlainString();
+    }
+
+    private static String nameOf(Estate estate, int cell) {
+        return estate.cells().get(cell).name();
+    }
+}

@@ -1,0 +1,2 @@
+/** What a cell reports about itself. */
+package dev.tollgate.admission.status;

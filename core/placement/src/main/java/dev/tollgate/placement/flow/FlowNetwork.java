@@ -1,0 +1,94 @@
+package dev.tollgate.placement.flow;
+
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The estate's graph in flat arrays, without the links that carry nothing. */
+final class FlowNetwork {
+    final Estate estate;
+    final int sites;
+    /** One past the estate's resources: the query's {@code max_usd}, which the solver treats as one more. */
+    final int budget;
+
+    final int[][] linksFrom;
+    final int[][] linksInto;
+    final int[] from;
+    final int[] to;
+    final double[] usdPerGb;
+    final double dearestUsdPerGb;
+    final int[] compute;
+    final String[] siteNames;
+    final Site.State[] states;
+
+    /** By resource: the names of the sites at its ends. Most routes are one site or one link, and share these. */
+    private final List<List<String>> ends;
+
+    FlowNetwork(Estate estate) {
+        this.estate = estate;
+        sites = estate.siteCount();
+        budget = estate.resourceCount();
+        from = new int[budget];
+        to = new int[budget];
+        usdPerGb = new double[budget];
+        double dearest = 0;
+        for (int index = 0; index < budget; index++) {
+            Resource resource = estate.resource(index);
+            from[index] = resource.from();
+            to[index] = resource.to();
+            usdPerGb[index] = resource.usdPerGb();
+            dearest = Math.max(dearest, resource.usdPerGb());
+        }
+        dearestUsdPerGb = dearest;
+        linksFrom = new int[sites][];
+        linksInto = new int[sites][];
+        compute = new int[sites];
+        siteNames = new String[sites];
+        states = new Site.State[sites];
+        IntStream.range(0, sites).forEach(this::describe);
+        ends = IntStream.range(0, budget).mapToObj(this::endsOf).toList();
+    }
+
+    boolean isLink(int resource) {
+        return resource != budget && from[resource] != to[resource];
+    }
+
+    /** The sites along so many links, or the one site if there are none. */
+    List<String> route(int site, int[] links, int start, int count) {
+        if (count <= 1) {
+            return ends.get(count == 0 ? compute[site] : links[start]);
+        }
+        String[] names = new String[count + 1];
+        names[0] = siteNames[from[links[start]]];
+        for (int hop = 0; hop < count; hop++) {
+            names[hop + 1] = siteNames[to[links[start + hop]]];
+        }
+        return List.of(names);
+    }
+
+    private List<String> endsOf(int resource) {
+        return IntStream.of(from[resource], to[resource])
+                .filter(site -> site != Estate.NONE)
+                .distinct()
+                .mapToObj(site -> siteNames[site])
+                .toList();
+    }
+
+    private void describe(int site) {
+        linksFrom[site] = links(IntStream.range(0, sites).map(other -> estate.link(site, other)));
+        linksInto[site] = links(IntStream.range(0, sites).map(other -> estate.link(other, site)));
+        compute[site] = estate.compute(site);
+        siteNames[site] = estate.site(site).name();
+        states[site] = estate.site(site).state();
+    }
+
+    private int[] links(IntStream resources) {
+        return resources
+                .filter(index -> index != Estate.NONE
+                        && isLink(index)
+                        && estate.resource(index).capacity() > 0)
+                .toArray();
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tollgate.placement.flow;
+
+import dev.tollgate.model.Decision.Blocker;
+import dev.tollgate.model.Decision.Rejection;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.placement.AvailableCapacity;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds why a query has no placement, by solving it again with one obstacle after another taken away. */
+final class RefusalReasons {
+    private final Estate estate;
+    private final Solver solver;
+    private final Blockers blockers;
+    private final Messages messages;
+    private final FlowTotals tally;
+    private final AvailableCapacity asBuilt;
+
+    RefusalReasons(FlowNetwork network, Solver solver, FlowTotals tally, Blockers blockers, Messages messages) {
+        this.solver = solver;
+        this.tally = tally;
+        this.blockers = blockers;
+        this.messages = messages;
+        estate = network.estate;
+        asBuilt = FreeCapacities.asBuilt(estate);
+    }
+
+    Rejection explain(FlowDemand planned, AvailableCapacity room, SolverOutcome failed) {
+        FlowDemand demand = planned.asAsked();
+        SolverOutcome ideal = solver.solve(demand, asBuilt, Bill.UNWEIGHTED);
+        if (ideal.impossible()) {
+            return forGood(demand, ideal);
+        }
+        Rejection cutOff = unreachable(demand, room, ideal);
+        if (cutOff != null) {
+            return cutOff;
+        }
+        List<Blocker> full = blockers.full(demand, room, failed.nearest(), ideal.nearest());
+        Flow dearer = demand.hasBudget() ? fitting(planned.withoutBudget(), room) : null;
+        if (dearer != null && !tally.of(dearer.parts()).isWithinBudget(demand)) {
+            return rejection(demand, Reasons.OVER_BUDGET, true, full, messages.overBudgetNow(tally.usd()));
+        }
+        return rejection(
+                demand,
+                Reasons.NO_CAPACITY,
+                true,
+                full,
+                failed.impossible() ? messages.noCapacity(full) : messages.notFound(full));
+    }
+
+    private Rejection forGood(FlowDemand demand, SolverOutcome ideal) {
+        SolverOutcome unlimited =
+                demand.hasBudget() ? solver.solve(demand.withoutBudget(), asBuilt, Bill.UNWEIGHTED) : ideal;
+        if (!unlimited.impossible()) {
+            Flow cheapest = unlimited.fitting();
+            Double usd = cheapest == null ? null : tally.of(cheapest.parts()).usd();
+            return rejection(demand, Reasons.OVER_BUDGET, false, List.of(), messages.overBudgetForGood(usd));
+        }
+        List<Blocker> tooSmall = blockers.full(demand, asBuilt, unlimited.nearest(), null);
+        String message = unlimited.nearest() == null ? messages.noRoute(demand) : messages.tooLarge(tooSmall);
+        return rejection(demand, Reasons.NEVER_FITS, false, tooSmall, message);
+    }
+
+    /** The rejection, if the query would fit now with what is unreachable, or cannot ever fit without it. */
+    private @Nullable Rejection unreachable(FlowDemand demand, AvailableCapacity room, SolverOutcome ideal) {
+        if (IntStream.range(0, estate.resourceCount()).allMatch(room::reachable)) {
+            return null;
+        }
+        Flow wanted = fitting(demand, FreeCapacities.reconnected(estate, room));
+        if (wanted == null
+                && solver.solve(demand, FreeCapacities.asBuiltWithinReach(estate, room), Bill.UNWEIGHTED)
+                        .impossible()) {
+            wanted = ideal.nearest();
+        }
+        List<Blocker> silent = wanted == null ? List.of() : blockers.unreachable(demand, room, wanted);
+        return silent.isEmpty()
+                ? null
+                : rejection(demand, Reasons.UNREACHABLE, true, silent, messages.unreachable(silent));
+    }
+
+    private @Nullable Flow fitting(FlowDemand demand, AvailableCapacity room) {
+        return solver.solve(demand, room, Bill.UNWEIGHTED).fitting();
+    }
+
+    private static Rejection rejection(
+            FlowDemand demand, String reason, boolean retryable, List<Blocker> blockedBy, String message) {
+        return new Rejection(demand.query.id(), reason, retryable, null, blockedBy, message);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tollgate.trino;
+
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the router needs of Tollgate. */
+interface RouterLeases {
+    /** A decision, whose lease is renewed until it is abandoned or lost. */
+    interface Held {
+        Decision decision();
+
+        /** How long the query may run if no further renewal succeeds. */
+        Duration remaining();
+
+        void abandon();
+    }
+
+    /** They may be a minute old. */
+    CompletableFuture<Capacities> capacities();
+
+    /** How a new ID of that site should end, so that a living cell decides it. */
+    CompletableFuture<String> idSuffix(String site);
+
+    CompletableFuture<Held> reserve(Query query);
+
+    CompletableFuture<Held> resume(String id);
+
+    /** If this or {@link #cancel} fails, the lease expires. */
+    void complete(String id, @Nullable Actual actual);
+
+    void cancel(String id);
+}

@@ -1,0 +1,10 @@
+package dev.tollgate.trino;
+
+/** Why a statement may not run, in words for the analyst who sent it. */
+final class RoutingRefusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    RoutingRefusal(String message) {
+        super(message, null, false, false);
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tollgate.relay.hop;
+
+import dev.tollgate.formats.Json;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.Map;
+
+/** Why a read is not served. It reaches the reader as RFC 9457 problem details. */
+public final class ReadRefusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    public ReadRefusal(int status, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+    }
+
+    /** Any other fault is one of a link or a disk on the way. */
+    public static void send(Throwable fault, HttpServerResponse response) {
+        if (response.closed()) {
+            return;
+        }
+        int status = fault instanceof ReadRefusal refusal ? refusal.status : 502;
+        String title = HttpResponseStatus.valueOf(status).reasonPhrase();
+        if (status == 429 || status == 503) {
+            response.putHeader("Retry-After", "1");
+        }
+        response.setStatusCode(status)
+                .putHeader("Content-Type", "application/problem+json")
+                .end(Buffer.buffer(Json.bytes(
+                        Map.of("status", status, "title", title, "detail", String.valueOf(fault.getMessage())))));
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tollgate.replica.raft;
+
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/** Ratis's gRPC transport, with the {@link InboundFilter}, {@link OutboundFilter} and {@link Appender} fitted. */
+public final class RaftTransport implements RpcType {
+    private static final String PARTS = "tollgate.transport";
+
+    record Parts(ReplicaAddresses addresses, Participant participant, CheckpointKeeper keeper) {}
+
+    static void install(Parts parts, RaftProperties properties, Parameters parameters) {
+        RaftConfigKeys.Rpc.setType(properties, new RaftTransport());
+        parameters.put(PARTS, parts, Parts.class);
+    }
+
+    /** Ratis makes its own instance from this. */
+    @Override
+    public String name() {
+        return RaftTransport.class.getName();
+    }
+
+    @Override
+    public ServerFactory newFactory(Parameters parameters) {
+        Parts parts = parameters.get(PARTS, Parts.class);
+        return new ServerFactory() {
+            @Override
+            public RpcType getRpcType() {
+                return RaftTransport.this;
+            }
+
+            @Override
+            public RaftServerRpc newRaftServerRpc(RaftServer server) {
+                RaftServer gated = InboundFilter.around(server, parts.participant, parts.keeper);
+                GrpcServicesImpl grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(gated);
+                return new OutboundFilter(grpc, parts.addresses, parts.participant);
+            }
+
+            @Override
+            public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                return new Appender(server, state, follower);
+            }
+        };
+    }
+}

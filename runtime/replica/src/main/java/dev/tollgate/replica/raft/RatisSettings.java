@@ -1,0 +1,137 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.transport.Tls;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.OpenSsl;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
+import org.apache.ratis.util.NetUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis's settings. journal/replication.md gives the reasons at length. */
+final class RatisSettings {
+    /** Of Ratis's own timer, which stands in where the {@link ElectionTimer} cannot start an election itself. */
+    static final long ELECTION_MIN_MS = 1000;
+
+    static final long ELECTION_MAX_MS = 1600;
+    static final int MAX_ENTRY_BYTES = 2 * Proposal.MAX_BYTES;
+
+    /** Several times what the leader's undecided queries can take on the heap, since their text may be longer encoded. */
+    static final long MAX_PENDING_BYTES = 1L << 30;
+
+    /** The default leaves a long link nearly idle. */
+    private static final SizeInBytes FLOW_CONTROL_WINDOW = SizeInBytes.valueOf("16MB");
+
+    static {
+        // Otherwise gRPC unpacks a native library into the temporary folder, though it is told not to use it.
+        System.setProperty("org.apache.ratis.thirdparty.io.netty.transport.noNative", "true");
+    }
+
+    private RatisSettings() {}
+
+    static RaftProperties of(DataFolder data, String listen, RaftTuning tuning) {
+        RaftProperties properties = new RaftProperties();
+        network(properties, NetUtils.createSocketAddr(listen));
+        elections(properties, tuning);
+        log(properties, data, tuning);
+        return properties;
+    }
+
+    /** Both ends show a certificate. Native handshakes cost a fraction of the JDK's. */
+    static void secure(Parameters parameters, Tls tls) {
+        GrpcConfigKeys.TLS.setConf(
+                parameters,
+                GrpcTlsConfig.newBuilder()
+                        .setKeyManager(tls.keyManager())
+                        .setTrustManager(tls.trustManager())
+                        .setMutualTls(true)
+                        .setSslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+                        .build());
+    }
+
+    /** A connection of its own to another replica's Raft port. */
+    static ManagedChannel dial(String target, @Nullable Tls tls) {
+        NettyChannelBuilder channel = NettyChannelBuilder.forTarget(target)
+                .proxyDetector(address -> null)
+                .flowControlWindow(FLOW_CONTROL_WINDOW.getSizeInt());
+        if (tls == null) {
+            return channel.usePlaintext().build();
+        }
+        try {
+            SslContextBuilder context =
+                    SslContextBuilder.forClient().keyManager(tls.keyManager()).trustManager(tls.trustManager());
+            return channel.sslContext(GrpcSslContexts.configure(context).build())
+                    .build();
+        } catch (SSLException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    private static void network(RaftProperties properties, InetSocketAddress listen) {
+        GrpcConfigKeys.Server.setHost(properties, listen.getHostString());
+        GrpcConfigKeys.Server.setPort(properties, listen.getPort());
+        GrpcConfigKeys.setUseEpoll(properties, false);
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
+        GrpcConfigKeys.setFlowControlWindow(properties, FLOW_CONTROL_WINDOW);
+        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 256);
+        RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,3, 200ms," + Integer.MAX_VALUE / 2);
+        // Ratis's own transfer keeps every piece on the heap, and cannot resume. The follower fetches for itself.
+        RaftServerConfigKeys.Log.Appender.setInstallSnapshotEnabled(properties, false);
+    }
+
+    private static void elections(RaftProperties properties, RaftTuning tuning) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_MIN_MS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(
+                properties, millis(tuning.longestElectionTimeout().toMillis()));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(ELECTION_MAX_MS));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+        // By default a process that was paused for a minute shuts down.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+    }
+
+    private static void log(RaftProperties properties, DataFolder data, RaftTuning tuning) {
+        RaftServerConfigKeys.setStorageDir(properties, List.of(data.raft().toFile()));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 8));
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 1);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        // Logging each commit index would double the syncs. The restart rule does not need it.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // A torn record ends the log. The restart rule covers whatever came after it.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        // The state machine is asked after every apply, and decides for itself when to save and what to purge.
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        // The leader bounds its undecided queries, and sheds load by its own rules. A refusal here would end its epoch.
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf(MAX_PENDING_BYTES));
+        // No proposal is ever sent twice.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(5000));
+    }
+
+    private static TimeDuration millis(long count) {
+        return TimeDuration.valueOf(count, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tollgate.server.http;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.formats.Json;
+import dev.tollgate.formats.JsonList;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.server.routing.Deadline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One batch. Its ops run side by side, but an op waits for the one before it that names the same ID. */
+final class BatchRequest {
+    private static final Response TOO_LATE =
+            Response.of(new Answer.Unavailable("Earlier ops on this ID used up the batch's time."));
+
+    private final HttpExchange exchange;
+    private final QueryEndpoints queries;
+    private final Deadline deadline;
+    private final List<byte[]> entries;
+    private final BatchResults results;
+
+    BatchRequest(HttpExchange exchange, QueryEndpoints queries) {
+        this.exchange = exchange;
+        this.queries = queries;
+        deadline = exchange.deadline();
+        entries = JsonList.split(exchange.body(), "ops", Limits.BATCH_OPS);
+        if (entries.size() > Limits.BATCH_OPS) {
+            throw new HttpRefusal(413, "ops", "has more than " + Limits.BATCH_OPS + " entries. Split the batch.");
+        }
+        results = new BatchResults(exchange.visit(), entries.size());
+    }
+
+    void start() {
+        List<Step> firsts = new ArrayList<>();
+        Map<String, Step> lastById = new HashMap<>();
+        for (int index = 0; index < entries.size(); index++) {
+            try {
+                Step step = new Step(index, parse(entries.get(index)));
+                Step before = lastById.put(step.op.id(), step);
+                if (before == null) {
+                    firsts.add(step);
+                } else {
+                    before.next = step;
+                }
+            } catch (InvalidInputException | HttpRefusal fault) {
+                results.add(index, HttpFront.failure(fault));
+            }
+        }
+        entries.clear();
+        firsts.forEach(this::run);
+        results.flushSoon();
+    }
+
+    private static Op parse(byte[] entry) {
+        if (entry.length > Limits.QUERY_BYTES) {
+            throw new HttpRefusal(413, "query", "is over " + Limits.QUERY_BYTES + " bytes. Make it smaller.");
+        }
+        return Json.parse(entry, Op.class);
+    }
+
+    private void run(Step step) {
+        queries.run(step.op, exchange.caller(), deadline, response -> finish(step, response));
+    }
+
+    private void finish(Step step, Response response) {
+        results.add(step.index, response);
+        Step next = step.next;
+        if (next != null) {
+            exchange.visit().loop().runOnContext(ignored -> {
+                if (deadline.passed()) {
+                    finish(next, TOO_LATE);
+                } else {
+                    run(next);
+                }
+            });
+        }
+    }
+
+    private static final class Step {
+        final int index;
+        final Op op;
+
+        @Nullable
+        Step next;
+
+        Step(int index, Op op) {
+            this.index = index;
+            this.op = op;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tollgate.server.http;
+
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.server.routing.ClusterRouter;
+import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP server: it finds a request's endpoint, and lets it through the gate. */
+public final class HttpFront {
+    static final String JSON = "application/json";
+
+    private static final long DRAIN_MS = 1000;
+    private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
+
+    private final Authenticator gate;
+    private final Metrics metrics;
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final AtomicInteger connections = new AtomicInteger();
+    private final Semaphore smallBodyRoom = new Semaphore(Limits.OPEN_BODY_BYTES);
+    private final Semaphore largeBodyRoom = new Semaphore(Limits.OPEN_BODY_BYTES);
+    private final Semaphore resultRoom = new Semaphore(Limits.OPEN_RESULT_BYTES);
+    private List<HttpServer> servers = List.of();
+
+    public HttpFront(
+            NodeConfig config,
+            ClusterRouter cluster,
+            @Nullable LocalReplica replica,
+            Authenticator gate,
+            Metrics metrics) {
+        this.gate = gate;
+        this.metrics = metrics;
+        endpoints.addAll(new QueryEndpoints(cluster, metrics).endpoints());
+        endpoints.addAll(new ActivityEndpoints(cluster).endpoints());
+        endpoints.addAll(new EstateEndpoints(cluster).endpoints());
+        endpoints.addAll(new CellEndpoints(cluster).endpoints());
+        endpoints.addAll(new NodeEndpoints(config, cluster, replica, metrics).endpoints());
+        metrics.gauge("http_connections", "Open connections from clients", connections::get);
+    }
+
+    public void listen(EventLoops loops, Address address, @Nullable Tls tls) throws IOException {
+        // HTTP/2 would put all of a client's requests on one event loop, and batches already give what it offers.
+        HttpServerOptions options = new HttpServerOptions()
+                .setHttp2ClearTextEnabled(false)
+                .setAcceptBacklog(4096)
+                .setIdleTimeout(Limits.IDLE_CONNECTION_S);
+        if (tls != null) {
+            tls.secureForClients(options);
+        }
+        servers = loops.listenForClients(
+                address,
+                () -> loops.vertx()
+                        .createHttpServer(options)
+                        .connectionHandler(this::count)
+                        .exceptionHandler(fault -> LOG.debug("A client's connection failed", fault))
+                        .requestHandler(this::handle)
+                        .listen(address.socketAddress()));
+    }
+
+    /** Takes no more connections, and closes each open one once it is answered, or after a moment. */
+    public Future<?> drain() {
+        return Future.join(servers.stream()
+                .map(server -> server.shutdown(DRAIN_MS, TimeUnit.MILLISECONDS))
+                .toList());
+    }
+
+    List<Endpoint> endpoints() {
+        return endpoints;
+    }
+
+    static Response failure(Throwable fault) {
+        if (fault instanceof InvalidInputException invalid) {
+            return Response.of(invalid);
+        }
+        if (fault instanceof HttpRefusal refusal) {
+            return refusal.response();
+        }
+        LOG.error("A request failed", fault);
+        return Response.problem(500, "", "The node failed. Its log has the cause. The outcome is unknown.");
+    }
+
+    private void count(HttpConnection connection) {
+        connection.closeHandler(ignored -> connections.decrementAndGet());
+        if (connections.incrementAndGet() > Limits.CONNECTIONS) {
+            connection.close();
+        }
+    }
+
+    private void handle(HttpServerRequest request) {
+        RequestContext context = new RequestContext(request, metrics, resultRoom);
+        try {
+            route(request, context);
+        } catch (RuntimeException fault) {
+            context.respond(failure(fault));
+        }
+    }
+
+    private void route(HttpServerRequest request, RequestContext context) {
+        RequestTarget target = RequestTarget.of(request);
+        String method = request.method().name().equals("HEAD")
+                ? "GET"
+                : request.method().name();
+        List<String> allowed = new ArrayList<>();
+        for (Endpoint endpoint : endpoints) {
+            String variable = endpoint.match(target.path());
+            if (variable != null && endpoint.method().equals(method)) {
+                context.label(endpoint.path());
+                Caller caller = gate.admit(request, target, endpoint.access());
+                endpoint.check(target.parameters());
+                context.readBody(
+                        endpoint.maxBodyBytes(),
+                        smallBodyRoom,
+                        largeBodyRoom,
+                        body -> endpoint.handler()
+                                .accept(new HttpExchange(caller, variable, target.parameters(), body, context)));
+                return;
+            } else if (variable != null) {
+                allowed.add(endpoint.method());
+            }
+        }
+        if (allowed.isEmpty()) {
+            throw new HttpRefusal(404, "", "There is no such path. /openapi.json lists them.");
+        }
+        request.response().putHeader("Allow", String.join(", ", allowed));
+        throw new HttpRefusal(
+                405, "", "This path does not take that method. Use " + String.join(" or ", allowed) + ".");
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tollgate.testbed.execution;
+
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.worker.Job;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A placement, dealt out to workers. A part that no one worker has room for is shared among its site's workers. */
+final class WorkAssignment {
+    private record Duties(List<Job.Stream> reads, List<Job.Task> tasks, List<Job.Stream> results) {}
+
+    private final TraceLine line;
+    private final WorkerPool pool;
+    private final double scale;
+    private final Map<WorkerConnection, Duties> duties = new HashMap<>();
+    private final List<Job.Stream> streams = new ArrayList<>();
+
+    WorkAssignment(TraceLine line, WorkerPool pool, double scale) {
+        this.line = line;
+        this.pool = pool;
+        this.scale = scale;
+    }
+
+    /** Books the cores. Call {@link #release} in the end, even if this throws. */
+    void deal(Placement.Part part) {
+        Input input = line.query().inputs().get(part.input());
+        long millicores = (long) (part.share() * input.cores() * 1000);
+        long left = millicores;
+        do {
+            WorkerConnection worker = pool.freestAt(part.site());
+            long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
+            double share = millicores == 0 ? part.share() : part.share() * taken / millicores;
+            Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));
+            Job.Stream output = output(part.resultRoute(), worker, bytes(share * input.outputGb()));
+            dutiesOf(worker).tasks.add(new Job.Task(taken, read, output));
+            worker.bookedMillicores += taken;
+            left -= taken;
+        } while (left > 0);
+    }
+
+    void release() {
+        duties.forEach((worker, its) -> its.tasks.forEach(task -> worker.bookedMillicores -= task.millicores()));
+    }
+
+    Set<WorkerConnection> hands() {
+        return duties.keySet();
+    }
+
+    /** In the order of their IDs, from 0. */
+    List<Job.Stream> streams() {
+        return streams;
+    }
+
+    void forEachJob(String key, BiConsumer<WorkerConnection, Job> action) {
+        duties.forEach((worker, its) -> action.accept(
+                worker, new Job(key, line.query().durationS(), line.runsS(), its.reads, its.tasks, its.results)));
+    }
+
+    private Job.@Nullable Stream read(List<String> route, WorkerConnection destination, long bytes) {
+        if (route.size() < 2 || bytes == 0) {
+            return null;
+        }
+        WorkerConnection source = pool.anyAt(route.get(0));
+        Job.Stream stream = stream(bytes, source, route, destination);
+        dutiesOf(source).reads.add(stream);
+        return stream;
+    }
+
+    private Job.@Nullable Stream output(List<String> route, WorkerConnection source, long bytes) {
+        if (route.size() < 2 || bytes == 0) {
+            return null;
+        }
+        WorkerConnection destination = pool.anyAt(route.get(route.size() - 1));
+        Job.Stream stream = stream(bytes, source, route, destination);
+        dutiesOf(destination).results.add(stream);
+        return stream;
+    }
+
+    /** Those on the way get a job too, so that the loss of one is noticed. */
+    private Job.Stream stream(long bytes, WorkerConnection source, List<String> route, WorkerConnection destination) {
+        List<WorkerConnection> way = new ArrayList<>(List.of(source));
+        route.subList(1, route.size() - 1).forEach(site -> way.add(pool.anyAt(site)));
+        way.add(destination);
+        way.forEach(this::dutiesOf);
+        Job.Stream stream = new Job.Stream(
+                streams.size(),
+                bytes,
+                way.stream()
+                        .map(worker -> new Job.Place(worker.site, worker.name))
+                        .toList());
+        streams.add(stream);
+        return stream;
+    }
+
+    private Duties dutiesOf(WorkerConnection worker) {
+        return duties.computeIfAbsent(
+                worker, absent -> new Duties(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+    }
+
+    private long bytes(double gb) {
+        return Math.round(gb * 1e9 / scale);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tollgate.testbed.execution;
+
+import dev.tollgate.deploy.ClusterFile;
+import dev.tollgate.transport.Connection;
+import dev.tollgate.transport.Mesh;
+import dev.tollgate.worker.Note;
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The driver's connections to all the workers. */
+final class WorkerPool {
+    private final List<ClusterFile.Node> workers;
+    private final Mesh<Note> mesh;
+    private final Map<String, WorkerConnection> hands = new HashMap<>();
+
+    WorkerPool(List<ClusterFile.Node> workers, Mesh<Note> mesh) {
+        this.workers = workers;
+        this.mesh = mesh;
+    }
+
+    /** Dials those that are not connected, and asks all for a heartbeat. */
+    void greet() {
+        for (ClusterFile.Node worker : workers) {
+            URI url = URI.create(worker.url());
+            Connection<Note> connection = mesh.to(url.getHost() + ":" + (url.getPort() + 1));
+            WorkerConnection known = hands.get(worker.name());
+            if (known == null || !known.connection.equals(connection)) {
+                hands.put(worker.name(), new WorkerConnection(worker.name(), worker.site(), connection));
+            }
+            connection.send(new Note.Hello());
+        }
+    }
+
+    void hear(Note.Heartbeat heartbeat, Connection<Note> from) {
+        hands.values().stream()
+                .filter(member -> member.connection.equals(from))
+                .forEach(member -> member.hear(heartbeat));
+    }
+
+    long usableCount() {
+        return hands.values().stream().filter(WorkerConnection::usable).count();
+    }
+
+    /** Throws a {@link NoSuchElementException} if the site has no worker left, as does {@link #anyAt}. */
+    WorkerConnection freestAt(String site) {
+        return at(site).stream()
+                .max(Comparator.comparingLong(WorkerConnection::freeMillicores))
+                .orElseThrow();
+    }
+
+    WorkerConnection anyAt(String site) {
+        List<WorkerConnection> there = at(site);
+        return there.get(ThreadLocalRandom.current().nextInt(there.size()));
+    }
+
+    private List<WorkerConnection> at(String site) {
+        List<WorkerConnection> usable = hands.values().stream()
+                .filter(member -> member.site.equals(site) && member.usable())
+                .toList();
+        if (usable.isEmpty()) {
+            throw new NoSuchElementException(site + " had no worker");
+        }
+        List<WorkerConnection> fresh =
+                usable.stream().filter(WorkerConnection::fresh).toList();
+        return fresh.isEmpty() ? usable : fresh;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tollgate.analysis.advice;
+
+import dev.tollgate.analysis.advice.Selection.Chosen;
+import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Copy;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.TraceLine;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Writes up the chosen copies and their trials as {@link Advice}. */
+record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, double spanS, double usdWeight) {
+    private static final double MONTH_DAYS = 30;
+    private static final MathContext DIGITS = new MathContext(4);
+    private static final int NAMES_SHOWN = 5;
+
+    /** Below this many refusals, chance moves their count by over a tenth. */
+    private static final int ENOUGH_REFUSALS = 100;
+
+    Advice advice(List<Chosen> chosen, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
+        List<String> notes = notes();
+        if (loss(fitted) >= loss(today) && catalog.copies().isEmpty()) {
+            notes.add("No copy gains more than it costs.");
+            return advice(List.of(), today, today, today, notes);
+        }
+        if (loss(predicted) >= loss(today) && catalog.copies().isEmpty()) {
+            notes.add("The gain did not hold on traffic that the copies were not chosen for. Use a longer trace.");
+        }
+        long refusals = predicted.summary.queries() - predicted.summary.admitted();
+        if (refusals > 0 && refusals < ENOUGH_REFUSALS) {
+            notes.add(
+                    "The predicted refusals rest on only " + refusals + " queries. A longer trace would firm them up.");
+        }
+        return advice(chosen, today, fitted, predicted, notes);
+    }
+
+    private Advice advice(
+            List<Chosen> chosen, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted, List<String> notes) {
+        double gain = chosen.stream().mapToDouble(Chosen::gain).sum();
+        List<Advice.Entry> entries = new ArrayList<>();
+        Map<String, Double> disks = new TreeMap<>();
+        for (Chosen one : chosen) {
+            Copy copy = one.copy();
+            Advice.Effect effect = effect(one, one.gain() / gain, today, fitted, predicted);
+            entries.add(new Advice.Entry(copy.table(), copy.site(), copy.days(), copy.route(), effect));
+            disks.merge(copy.site(), copy.days() * one.dataset().gbPerDay, Double::sum);
+        }
+        Catalog advised = catalog.withCopies(chosen.stream().map(Chosen::copy).toList());
+        Map<String, Double> feeds = Copying.gbPerDayByLink(graph.estate, advised);
+        feeds.replaceAll((link, gbPerDay) -> rounded(Copying.gbps(gbPerDay)));
+        List<Copy> dropped = catalog.copies().stream()
+                .filter(copy -> Copying.daysAt(advised, copy.table(), copy.site()) == 0)
+                .toList();
+        return new Advice(
+                entries,
+                dropped,
+                outcome(today),
+                outcome(predicted),
+                outcome(fitted),
+                disks,
+                feeds,
+                trace.size(),
+                spanS,
+                notes);
+    }
+
+    private Advice.Effect effect(
+            Chosen chosen, double share, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
+        Copy copy = chosen.copy();
+        Dataset dataset = chosen.dataset();
+        double fillGb =
+                Math.max(0, copy.days() - Copying.daysAt(catalog, copy.table(), copy.site())) * dataset.gbPerDay;
+        List<String> fillRoute = graph.cheapestRoute(dataset.entry.sites(), copy.site(), dataset.allowedSites);
+        return new Advice.Effect(
+                rounded(100 * share),
+                rounded(share * perDay(today.refusedValue - predicted.refusedValue)),
+                rounded(share * MONTH_DAYS * perDay(today.summary.usd() - predicted.summary.usd())),
+                rounded(perDay(fitted.gbRead(copy.table(), copy.site()))),
+                copy.days() * dataset.gbPerDay,
+                rounded(Copying.gbps(dataset.gbPerDay)),
+                rounded(MONTH_DAYS * dataset.gbPerDay * Copying.usdPerGb(graph.estate, copy.route())),
+                fillRoute,
+                fillGb,
+                rounded(fillGb * Copying.usdPerGb(graph.estate, fillRoute)));
+    }
+
+    private Advice.Outcome outcome(CopiesTrial trial) {
+        return new Advice.Outcome(
+                rounded(trial.summary.refusedPercent()),
+                rounded(trial.summary.workPercent()),
+                rounded(MONTH_DAYS * usdPerDay(trial)),
+                rounded(MONTH_DAYS * trial.upkeepUsdPerDay));
+    }
+
+    /** What the advice could not use. */
+    private List<String> notes() {
+        Set<String> unsized = new TreeSet<>();
+        long reads = 0;
+        long undated = 0;
+        for (TraceLine line : trace) {
+            for (Input input : line.query().inputs()) {
+                Catalog.Table entry = input.name().isEmpty() ? null : catalog.entryOf(input.name());
+                reads++;
+                undated += input.days() == null ? 1 : 0;
+                if (!input.name().isEmpty() && (entry == null || entry.gbPerDay() == null)) {
+                    unsized.add(input.name());
+                }
+            }
+        }
+        List<String> notes = new ArrayList<>();
+        if (!unsized.isEmpty()) {
+            notes.add("%,d tables have no gb_per_day in the catalog, and so get no copy: %s%s"
+                    .formatted(
+                            unsized.size(),
+                            unsized.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", ")),
+                            unsized.size() > NAMES_SHOWN ? " and more." : "."));
+        }
+        if (undated > 0) {
+            notes.add("%,d of %,d reads give no days, so only a copy of the whole table serves them."
+                    .formatted(undated, reads));
+        }
+        return notes;
+    }
+
+    private double loss(CopiesTrial trial) {
+        return perDay(trial.refusedValue) + usdWeight * usdPerDay(trial);
+    }
+
+    private double usdPerDay(CopiesTrial trial) {
+        return perDay(trial.summary.usd()) + trial.upkeepUsdPerDay;
+    }
+
+    private double perDay(double amount) {
+        return amount * 86_400 / spanS;
+    }
+
+    private static double rounded(double value) {
+        return new BigDecimal(value, DIGITS).doubleValue();
+    }
+}
