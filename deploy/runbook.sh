@@ -55,7 +55,7 @@ quotes() {
       --data-binary @- -o /dev/null "$(url_of "$1")/v1/quote"
 }
 
-# roll CELL: restarts its nodes one at a time. A replica that starts waits for all the others, so all must be ready first.
+# roll CELL: restarts its nodes one at a time. All must be ready first, so that the cell keeps its majority.
 roll() {
   local node replicas
   mapfile -t replicas < <(nodes replica "$1")

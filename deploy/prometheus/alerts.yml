@@ -1,4 +1,4 @@
-# They need the job "tollgate", and the labels that targets.jq gives. docs/runbook.md has the cure for each.
+# They need the job "tollgate", and the labels that targets.jq gives. docs/monitoring.md has the cure for each.
 groups:
   - name: tollgate
     rules:

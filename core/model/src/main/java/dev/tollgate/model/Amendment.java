@@ -182,15 +182,22 @@ public final class Amendment {
     /** What waits out a fenced cell by default moves once more if a shorter wait is given, so that this counts from now. */
     private void closeWhatMoved(int heir, long leasesEndInS) {
         Estate before = new Estate(base);
+        Estate after = new Estate(build(base.featureLevel()));
+        // The operator's word is about the cells that this change takes from, whoever has inherited from them before.
+        Set<Integer> takenFrom = IntStream.range(0, before.resourceCount())
+                .filter(index ->
+                        before.resource(index).owner() != after.resource(index).owner())
+                .mapToObj(index -> before.resource(index).owner())
+                .collect(Collectors.toSet());
         Set<Integer> hurried = moves.stream()
                 .filter(move -> fenced(move.formerOwner()) && move.leasesEndInS() == Query.MAX_LEASE_S)
                 .filter(move -> leasesEndInS < move.leasesEndInS() && before.isOpen(move.to()))
+                .filter(move -> before.resource(move.to()).owner() == heir || takenFrom.contains(move.formerOwner()))
                 .map(Ownership.Move::to)
                 .collect(Collectors.toSet());
-        Estate after = new Estate(build(base.featureLevel()));
         for (int index = 0; index < before.resourceCount(); index++) {
             Resource old = before.resource(index);
-            if (old.owner() != after.resource(index).owner() || (old.owner() == heir && hurried.contains(index))) {
+            if (old.owner() != after.resource(index).owner() || hurried.contains(index)) {
                 moves.add(new Ownership.Move(index, resources.size(), old.owner(), base.version(), leasesEndInS));
                 resources.add(old.name());
             }

@@ -111,6 +111,16 @@ class AmendmentTest {
         assertThat(new Amendment(quick, List.of("eu")).assign("ap", word)).isSameAs(quick);
     }
 
+    @Test
+    void theWordAboutAFencedCellAlsoShortensTheWaitOfAnEarlierHeir() {
+        ClusterConfig early =
+                new Amendment(FIRST.amend(WITH_DXB), List.of()).assign("na", taking(false, List.of("dxb"), List.of()));
+        Assignment word = new Assignment(false, List.of("eu1"), List.of(), null, 30);
+        Estate estate = new Estate(new Amendment(early, List.of("eu")).assign("ap", word));
+        assertThat(owner(estate, "dxb")).isEqualTo(NA);
+        assertThat(estate.moveTo(estate.resourceIndex("dxb")).leasesEndInS()).isEqualTo(30);
+    }
+
     private static Assignment taking(boolean create, List<String> sites, List<String> tenants) {
         return new Assignment(create, sites, tenants, null, null);
     }

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Measures three replicas in one process, with no HTTP and no planning. docs/storage.md gives the commands.
+ * Measures three replicas in one process, with no HTTP and no planning.
  *
  * <p>Arguments: FOLDER, then {@code rate|refill PER_SECOND SECONDS} or {@code failover ROUND_TRIP_MS TIMES}.
  */

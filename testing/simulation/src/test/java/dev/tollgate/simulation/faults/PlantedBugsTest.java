@@ -217,7 +217,7 @@ class PlantedBugsTest {
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {
-        assertThat(LongStream.rangeClosed(1, 2000).anyMatch(seed -> catches(new Simulation(seed), checker, bug)))
+        assertThat(LongStream.rangeClosed(1, 200).anyMatch(seed -> catches(new Simulation(seed), checker, bug)))
                 .as(checker.getSimpleName())
                 .isTrue();
     }

@@ -43,6 +43,22 @@ final class Outages {
         }
     }
 
+    /** The cut lasts, so the cell goes on only if the others replace a leader whose heartbeats they still get. */
+    static void deafLeaders(Stage stage) throws IOException, InterruptedException {
+        for (Cell cell : stage.estate.cells()) {
+            Fault cut = stage.saboteur.cutLinks(stage.links(stage.leader(cell).site(), false));
+            long cutUs = ClientClock.micros();
+            stage.pass(20);
+            double seconds = stage.crowd
+                    .sample()
+                    .where(one -> stage.homeOf(one).equals(cell))
+                    .secondsToFirstAdmission(cutUs);
+            stage.verdict.require(
+                    seconds < 20, "with a deaf leader, %s admits after %.1f s".formatted(cell.name(), seconds));
+            stage.endure(cut, 0);
+        }
+    }
+
     static void blackouts(Stage stage) throws IOException, InterruptedException {
         for (int round = 0; round < 3; round++) {
             stage.endure(stage.saboteur.kill(stage.nodes()), 1);

@@ -10,6 +10,7 @@ public final class Scenarios {
             new Scenario("leaders", "each leader is killed, paused and cut off", Outages::leaders),
             new Scenario("agents", "agents are killed and paused, and whole sites paused", Outages::agents),
             new Scenario("one-way", "links fail in one direction, and leaders go mute or deaf", Outages::oneWayCuts),
+            new Scenario("deaf-leader", "each leader goes deaf until its cell has replaced it", Outages::deafLeaders),
             new Scenario(
                     "disks",
                     "replicas come back with old, empty and torn disks",
