@@ -76,7 +76,12 @@ cell still held, as it must where loans never lapse. Another seed showed a fence
 
 Seeds that always lose the amending cell found one more fault, twice in 6,000. A lifted quota was lent in huge amounts. When it was put back, a query
 that had been planned without it passed the ledger's check on that loan. I first blamed the standing shares, and that fix changed nothing. A lifted quota is no
-longer lent. If one is put back before its earlier loans have returned, such a query can still pass, within the earlier limit.
+longer lent.
+
+That left a gap: a quota that was put back before its earlier loans had returned. `LateInputsTest` admitted 4 cores under a quota of 1. Planning open
+bookings again when the leader takes up the topology would be too little, since a booking can be proposed behind an amendment that has yet to commit.
+So the check is made as a booking is proposed, against the latest topology that has been proposed. A booking that would count against a quota, pool or budget
+that its plan did not waits for that topology, and is planned again. Other bookings are not delayed.
 
 ## The models
 

@@ -150,6 +150,7 @@ public final class Leader {
             context.timeouts().takeUp(states.estate());
             context.pricing().amend(states.estate());
             exchange.takeUpEstate();
+            pipeline.takeUpEstate();
         }
         context.leases().add(applied);
         context.proposals().applied(applied);

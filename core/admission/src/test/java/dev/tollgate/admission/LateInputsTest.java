@@ -11,12 +11,16 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -90,6 +94,82 @@ class LateInputsTest implements Outbox {
         echo("s0", 0);
         settle();
         assertThat(proposed).noneMatch(Entry.Admit.class::isInstance);
+    }
+
+    @Test
+    void aQueryThatWasPlannedWhileItsQuotaWasLiftedDoesNotPassItOnceItIsBack() {
+        List<Answer> answers = bookWhileTheQuotaIsLifted();
+        hearOfQuota(1.0);
+        settle();
+        echo("s1", 10_000);
+        assertOverQuota(answers);
+    }
+
+    @Test
+    void norDoesOneThatIsSecuredWhileTheQuotaIsOnItsWayThroughTheLog() {
+        List<Answer> answers = bookWhileTheQuotaIsLifted();
+        hearOfQuota(1.0);
+        pass(1000);
+        echo("s1", 10_000);
+        pass(5000);
+        assertOverQuota(answers);
+    }
+
+    @Test
+    void oneThatFitsTheQuotaThatIsBackIsAdmitted() {
+        List<Answer> answers = bookWhileTheQuotaIsLifted();
+        hearOfQuota(10.0);
+        pass(1000);
+        echo("s1", 10_000);
+        for (int turn = 0; turn < 10; turn++) {
+            pass(5000);
+        }
+        settle();
+        hearOfQuota(10.0);
+        assertThat(decisionAmong(answers)).isInstanceOf(Decision.Admission.class);
+    }
+
+    /** The query takes 4 cores, and this cell still has 5 of the earlier quota on loan. */
+    private List<Answer> bookWhileTheQuotaIsLifted() {
+        for (Double maxCores : Arrays.asList(10.0, 10.0, null)) {
+            hearOfQuota(maxCores);
+            settle();
+        }
+        List<Answer> answers =
+                send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s1"), 1, 4))), 10_000));
+        settle();
+        assertThat(ledger.books().loans().outstanding(4, 1)).isEqualTo(5000);
+        return answers;
+    }
+
+    private void assertOverQuota(List<Answer> answers) {
+        assertThat(decisionAmong(answers))
+                .isInstanceOfSatisfying(
+                        Decision.Rejection.class,
+                        rejection -> assertThat(rejection.reason()).isEqualTo(Reasons.OVER_QUOTA));
+    }
+
+    private Decision decisionAmong(List<Answer> answers) {
+        settle();
+        passWithLiveSites(100);
+        settle();
+        assertThat(answers).hasSize(1);
+        return ((Answer.Recorded) answers.get(0)).record().decision();
+    }
+
+    /** Cell 0 owns the quota, and leaves 5 cores of it with this cell. */
+    private void hearOfQuota(Double maxCores) {
+        ClusterConfig config = ledger.books().estate().charter();
+        Topology wanted = new Topology(
+                TOPOLOGY.sites(), List.of(), List.of(new TenantLimit(TenantLimit.OTHERS, maxCores, null, null)));
+        ClusterConfig next = wanted.equals(config.topology()) ? config : config.amend(wanted);
+        long[] lent = {0, 5000};
+        Message.Grant grant = new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of()), 0, 0, null);
+        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], 60, null, lent, grant);
+        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], 0);
+        leader.receive(
+                new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], null),
+                now);
     }
 
     @Test

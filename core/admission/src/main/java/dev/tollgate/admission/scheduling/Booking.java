@@ -3,7 +3,13 @@ package dev.tollgate.admission.scheduling;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.TenantClaims;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +36,8 @@ public final class Booking {
     /** Only probes from this stamp on count. */
     public final long provenSince;
 
+    private final Estate plannedUnder;
+
     /** The proofs and loans that have yet to come. */
     public int missing;
     /** False once it is proposed or given up. */
@@ -42,7 +50,9 @@ public final class Booking {
             Decision.Admission admission,
             Claims claims,
             @Nullable Map<String, Long> guaranteed,
-            long provenSince) {
+            long provenSince,
+            Estate plannedUnder) {
+        this.plannedUnder = plannedUnder;
         this.guaranteed = guaranteed;
         this.attempt = attempt;
         this.admission = admission;
@@ -50,6 +60,27 @@ public final class Booking {
         this.provenSince = provenSince;
         asked = new boolean[claims.size()];
         earmarked = new boolean[claims.size()];
+    }
+
+    /** Whether the ledger would count it against a quota, pool or budget that its plan did not. */
+    boolean missesALimitOf(Estate estate) {
+        if (estate.charter().version() == plannedUnder.charter().version()) {
+            return false;
+        }
+        Claims planned = claimsUnder(plannedUnder);
+        return Arrays.stream(claimsUnder(estate).resources())
+                .anyMatch(resource ->
+                        estate.resource(resource).kind() == Resource.Kind.QUOTA && planned.amountOf(resource) == 0);
+    }
+
+    private Claims claimsUnder(Estate estate) {
+        Placement placement = admission.placement();
+        TenantLimit tenant = estate.rulesOf(attempt.query.tenant());
+        Claims held = Claims.of(estate, attempt.query.tenant(), placement.reserved());
+        return held == null
+                ? Claims.NONE
+                : held.plus(TenantClaims.ofPools(estate, tenant, placement, guaranteed))
+                        .plus(TenantClaims.ofBill(estate, tenant, placement));
     }
 
     public void gotOne(Listener listener) {

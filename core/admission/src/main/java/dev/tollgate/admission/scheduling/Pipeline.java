@@ -88,6 +88,9 @@ public final class Pipeline implements Booking.Listener {
     private final StallDetector stalls;
     private final ProofOfLife proofs;
     private final Deque<Booking> secured = new ArrayDeque<>();
+    /** Secured, but planned without a limit that is on its way through the log. */
+    private final List<Booking> overtaken = new ArrayList<>();
+
     private long slowTurnAt = Timeline.LONG_AGO;
     private long waitersRestUntil = Timeline.LONG_AGO;
 
@@ -173,8 +176,13 @@ public final class Pipeline implements Booking.Listener {
         attempt.moveTo(SECURING);
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
-        Booking booking =
-                new Booking(attempt, admission, takeovers.onTop(attempt.query, claims), plan.guaranteed(), provenSince);
+        Booking booking = new Booking(
+                attempt,
+                admission,
+                takeovers.onTop(attempt.query, claims),
+                plan.guaranteed(),
+                provenSince,
+                states.estate());
         attempt.booking = booking;
         running.add(attempt.query, claims, attempt.expectedS);
         timeouts.foundRoom(attempt);
@@ -194,7 +202,9 @@ public final class Pipeline implements Booking.Listener {
     public void proposeSecured() {
         while (!secured.isEmpty() && context.proposals().gathersUntil() <= time.now()) {
             Booking booking = secured.remove();
-            if (booking.open && stillGood(booking)) {
+            if (booking.open && booking.missesALimitOf(states.estateAhead())) {
+                planAgainUnderNewLimits(booking);
+            } else if (booking.open && stillGood(booking)) {
                 booking.open = false;
                 booking.attempt.moveTo(COMMITTING);
                 context.proposals()
@@ -203,6 +213,20 @@ public final class Pipeline implements Booking.Listener {
                                 outcome -> committed(booking, outcome));
             }
         }
+    }
+
+    /** The ledger checks a borrower only against its loan, which may date from a higher limit. */
+    private void planAgainUnderNewLimits(Booking booking) {
+        if (booking.missesALimitOf(states.estate())) {
+            fallThrough(booking.attempt, Refusals.overtaken(booking));
+        } else {
+            overtaken.add(booking);
+        }
+    }
+
+    public void takeUpEstate() {
+        secured.addAll(overtaken);
+        overtaken.clear();
     }
 
     /** Steps 4 and 5. A refusal is final once the query has no time left, unless this leader's load may be its cause. */

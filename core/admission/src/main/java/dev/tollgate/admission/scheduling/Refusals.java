@@ -81,7 +81,7 @@ final class Refusals {
         return new Decision.Rejection(booking.admission.id(), Reasons.UNREACHABLE, true, null, List.of(), message);
     }
 
-    /** The ledger refused the admission, because a change of topology got into the log first. */
+    /** A change of topology got into the log before the admission. */
     static Decision.Rejection overtaken(Booking booking) {
         String message = "The estate changed while the query was placed. Try again, or set max_wait_s.";
         return new Decision.Rejection(booking.admission.id(), Reasons.NO_CAPACITY, true, null, List.of(), message);

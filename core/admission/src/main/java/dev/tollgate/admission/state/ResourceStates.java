@@ -15,12 +15,14 @@ import java.util.stream.IntStream;
 public final class ResourceStates implements AvailableCapacity {
     private final Loans ahead;
     private LedgerView view;
+    private Estate proposed;
     private ResourceState[] stocks = new ResourceState[0];
     private int[][] ownedBy = new int[0][];
     private List<ResourceState> changed = new ArrayList<>();
 
     ResourceStates(LedgerView view) {
         this.view = view;
+        proposed = view.estate();
         ahead = view.loans().copy();
         takeUpEstate();
         takeUp(view);
@@ -40,6 +42,11 @@ public final class ResourceStates implements AvailableCapacity {
 
     public Estate estate() {
         return view.estate();
+    }
+
+    /** The estate under which the ledger will check an entry that is proposed now. */
+    public Estate estateAhead() {
+        return proposed.charter().version() > estate().charter().version() ? proposed : estate();
     }
 
     public int cell() {
@@ -87,6 +94,9 @@ public final class ResourceStates implements AvailableCapacity {
     /** Follows the proposal of a topology, so that no admission that was planned without it comes after it. */
     void expect(ClusterConfig config) {
         Estate next = new Estate(config);
+        if (config.version() > proposed.charter().version()) {
+            proposed = next;
+        }
         for (ResourceState state : stocks) {
             if (config.version() > estate().charter().version()
                     && LedgerView.mayBeLowered(state.index, estate(), next)) {
