@@ -6,7 +6,7 @@ idle machine. Every audit passed.
 
 ## Against c71feaa
 
-The command was `bench peak --warm-up 15 --seconds 15`. [The comparison](../docs/comparison.md#results) has the later commit's runs.
+The command was `bench peak --warm-up 15 --seconds 15`. [The comparison](first-release-figures.md) has the later commit's runs.
 
 | | 7d57a0b | median of c71feaa, over that of 7d57a0b |
 | --- | --- | --- |

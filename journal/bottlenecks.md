@@ -159,7 +159,7 @@ On one core the leader's own young collections took up to 400 ms, so such pauses
   three times too many new ones. After a 429 the client now asks for something that needs no cell. Doing so always would keep a client at
   a node that is cut off.
 
-[The runs since](../docs/performance.md#overload) had no false rejection and no long tail. Their rate still follows the host, so a share of the peak means little
+[The runs since](first-release-figures.md#overload) had no false rejection and no long tail. Their rate still follows the host, so a share of the peak means little
 when the host changes between the two halves of a run.
 
 ## 10. Booking while the helpers plan
@@ -189,7 +189,7 @@ helper gets a core too late for a job of a millisecond. And little room is left 
 keeps 23 of 32 cores busy. Of those the leader has 6, the followers 7, the agents 4.5 and the driver 5.5. A large gain needs less work everywhere,
 such as followers that store an entry's bytes without decoding and encoding them again. That was not tried.
 
-So [the present ratio](../docs/comparison.md#results) of 2.1 owes nothing to a faster leader. It was measured on a quieter host, where the peer is faster too.
+So [the present ratio](first-release-figures.md) of 2.1 owes nothing to a faster leader. It was measured on a quieter host, where the peer is faster too.
 
 ## What misled me
 

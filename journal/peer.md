@@ -2,7 +2,7 @@
 
 The question was whether cells, loans and a log of our own earn their keep against the obvious design: stateless nodes
 that compare and swap on etcd. A weak peer would prove nothing, so it got every trick that we could think of.
-The design and the final figures are in [docs/comparison.md](../docs/comparison.md).
+The design and the final figures are in [first-release-figures.md](first-release-figures.md).
 
 ## Choices
 
@@ -55,7 +55,7 @@ These are sums of round trips over 4,000 queries of `day`, each read at its near
 | ord | ord | 222 | 458 |
 | ams | ams | 214 | 463 |
 
-No placement moves the p99 on paper, and [the measurements](../docs/comparison.md#results) agree: regional deciders cut the median
+No placement moves the p99 on paper, and [the measurements](first-release-figures.md) agree: regional deciders cut the median
 by a quarter and added 15 ms to the p99, and members on three continents added 90 ms. I had expected at least 76.
 
 ## A second tuning

@@ -1,7 +1,7 @@
 # Scaling to 100 sites and 1,000 machines
 
 The aims were 1.7 times the rate for each doubling of cells from 3 to 24, and 50,000 decisions a second on 1,000
-machines, with a site killed afterwards. The current figures are in [docs/scaling.md](../docs/scaling.md). Every run here
+machines, with a site killed afterwards. The current figures are in [first-release-figures.md](first-release-figures.md). Every run here
 was on virtual machines whose speeds vary by up to 2 times, with traffic through tunnels, and each was made once.
 
 ## The order of the runs

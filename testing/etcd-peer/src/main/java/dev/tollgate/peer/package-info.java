@@ -1,2 +1,2 @@
-/** The system that Tollgate is measured against. See docs/comparison.md. */
+/** The system that Tollgate is measured against. See journal/peer.md. */
 package dev.tollgate.peer;
