@@ -31,16 +31,18 @@ can be gamed, and the steps leave out prices and a cold compiler, so it is timed
 **The first version let a guaranteed tenant get one query in place of two**, with 12 cells racing. One cell was lent the last of the pool and another the last of the site, over and over.
 A booking now asks for the site only once it holds its pools. That costs a second round trip when neither is on hand.
 
-With a guarantee added to the simulation's random estates, in a scratch build, 800 seeds passed.
-
 ## Budgets
 
 A bill is a claim that is released by the calendar, not with its lease. Dividing a budget evenly among cells would be simpler, but a tenant that uses one cell would get a third of it.
 A sliding window on lease time would need no date, but operators budget by the month, and lease time stands still in an idle cell.
 
 A budget's loans never lapse, since the borrower may have spent them. A fence does take them back, which is a known gap.
-With budgets too in the random estates, 50 of 1,500 seeds failed, all on the check that a move or fence takes effect within minutes. We take that to be moved budgets, which drain only
-when their period ends, and did not confirm it. No other check failed.
+With budgets too in the random estates, 50 of 1,500 seeds failed, all on the check that a move or fence takes effect within minutes. The check was wrong.
+It wanted an heir to withhold nothing, but a budget's heir must withhold what was spent before the move until the period ends. It now allows just that much, by the living
+cells' books, and still nothing of any other resource. Seeds 2,001 to 3,000 had 21 failures before that change and none after it, and the 2,000 odd seeds up to 6,000 passed.
+
+The odd seeds above 2,000 now have guarantees and budgets, unless founded at level 0. The lower ones are drawn as before, since the planted bugs are sought there. `AllCapacityReturns`
+asks for a site less other tenants' guarantees. The random runs do not check the sum of the bills: only `TenantPromisesTest` does.
 
 ## Proof of life on a large estate
 

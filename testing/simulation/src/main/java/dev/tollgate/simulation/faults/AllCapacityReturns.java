@@ -13,7 +13,7 @@ import dev.tollgate.simulation.invariants.Violation;
 import java.util.List;
 import java.util.Map;
 
-/** On an estate at rest, one query from any cell can take the whole of any site or link, without waiting. */
+/** On an estate at rest, one query from any cell can take the whole of any site or link, but for others' guarantees, without waiting. */
 final class AllCapacityReturns {
     /** For the last releases and the sites' recovery to be heard everywhere. */
     private static final long QUIET = 3 * Scheduler.SECOND;
@@ -79,6 +79,13 @@ final class AllCapacityReturns {
         });
     }
 
+    private static double guaranteedToOthers(String site, Estate estate) {
+        return estate.topology().tenants().stream()
+                .filter(tenant -> !tenant.name().equals(RandomEstate.UNLIMITED_TENANT))
+                .mapToDouble(tenant -> tenant.guaranteedCores().getOrDefault(site, 0.0))
+                .sum();
+    }
+
     private static Query wholeOf(Resource resource, Estate estate, String id) {
         String from = estate.site(resource.from()).name();
         String to = estate.site(resource.to()).name();
@@ -87,7 +94,7 @@ final class AllCapacityReturns {
                 "",
                 List.of(from),
                 isLink ? resource.capacity() / 1e6 : 0,
-                isLink ? 0 : resource.capacity() / 1e3,
+                isLink ? 0 : resource.capacity() / 1e3 - guaranteedToOthers(to, estate),
                 0,
                 false,
                 null,

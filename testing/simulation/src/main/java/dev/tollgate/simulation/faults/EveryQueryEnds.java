@@ -1,12 +1,14 @@
 package dev.tollgate.simulation.faults;
 
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Estate;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import dev.tollgate.simulation.invariants.Violation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Once faults end, every request is settled, every lease ends, and what a fenced cell borrowed can be taken back. */
 final class EveryQueryEnds {
@@ -50,8 +52,25 @@ final class EveryQueryEnds {
                 .map(ReplicaGroup::books)
                 .allMatch(view -> view.liveLeases() == 0
                         && view.estate().cellCount() == world.groups().size()
-                        && Arrays.stream(view.custody().withheld()).allMatch(amount -> amount == 0)
+                        && IntStream.range(0, view.custody().withheld().length)
+.allMatch(resource -> view.custody().withheld(resource) <= spentBeforeItMoved(view, resource))
                         && stopped.stream().allMatch(lost -> hasTakenBack(view, lost.cell())));
+    }
+
+    /** Bills outlive their leases, so a budget's heir must withhold them until their period ends. Anything else drains to 0. */
+    private long spentBeforeItMoved(LedgerView heir, int resource) {
+        Estate estate = heir.estate();
+        if (!estate.resource(resource).isBudget()) {
+            return 0;
+        }
+        return estate.moves().stream()
+                .filter(move -> estate.successor(move.from()) == resource)
+                .mapToLong(move -> world.groups().stream()
+                        .filter(group -> !group.isStopped())
+                        .map(group -> group.books().reserved())
+                        .mapToLong(reserved -> move.from() < reserved.length ? reserved[move.from()] : 0)
+                        .sum())
+                .sum();
     }
 
     private static boolean hasTakenBack(LedgerView view, int lost) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A small estate with tight capacities, and the edits that an operator might make to it. */
 final class RandomEstate {
@@ -29,15 +30,21 @@ final class RandomEstate {
     private final List<Link> links = new ArrayList<>();
     private final ClusterConfig founding;
 
-    RandomEstate(FaultDice dice) {
+    private final @Nullable RandomPromises promises;
+
+    /** An estate that is founded at level zero cannot have the promises. */
+    RandomEstate(FaultDice dice, @Nullable RandomPromises offered) {
         this.dice = dice;
         int founded = dice.between(1, dice.chance(0.2) ? MOST_SITES : 6);
         int regions = dice.between(1, 3);
         IntStream.range(0, founded + dice.below(4)).forEach(site -> build("s" + site, "r" + dice.below(regions)));
         Topology first = new Topology(sites.subList(0, founded), linksAmong(sites.subList(0, founded)), limits());
         int cells = dice.chance(0.3) ? founded : dice.between(1, founded);
-        founding = ClusterConfig.found(first, CellLayout.of(first, cells, dice.chance(0.2) ? 5 : 3))
-                .foundedAt(dice.chance(0.15) ? FeatureLevel.ZERO : FeatureLevel.LATEST);
+        int replicas = dice.chance(0.2) ? 5 : 3;
+        int level = dice.chance(0.15) ? FeatureLevel.ZERO : FeatureLevel.LATEST;
+        promises = level == FeatureLevel.ZERO ? null : offered;
+        first = topology(first.sites(), first.links(), first.tenants());
+        founding = ClusterConfig.found(first, CellLayout.of(first, cells, replicas)).foundedAt(level);
     }
 
     ClusterConfig founding() {
@@ -62,7 +69,7 @@ final class RandomEstate {
                 .filter(link -> dice.chance(0.9))
                 .map(link -> dice.chance(0.3) ? link(link.a(), link.b(), link.rttMs()) : link)
                 .toList();
-        return new Topology(edited, kept, dice.chance(0.5) ? limits() : current.tenants());
+        return topology(edited, kept, dice.chance(0.5) ? limits() : current.tenants());
     }
 
     Topology shrunk(Topology current, Predicate<Site> which) {
@@ -75,7 +82,7 @@ final class RandomEstate {
                                 site.coresPerServer())
                         : site)
                 .toList();
-        return new Topology(edited, current.links(), current.tenants());
+        return topology(edited, current.links(), current.tenants());
     }
 
     static Topology reopened(Collection<Site> sites, Topology current) {
@@ -83,6 +90,10 @@ final class RandomEstate {
                 .map(site -> new Site(site.name(), site.region(), Math.max(1, site.servers()), site.coresPerServer()))
                 .toList();
         return new Topology(open, current.links(), current.tenants());
+    }
+
+    private Topology topology(List<Site> among, List<Link> joined, List<TenantLimit> tenants) {
+        return promises == null ? new Topology(among, joined, tenants) : promises.addTo(among, joined, tenants);
     }
 
     private void build(String name, String region) {

@@ -40,7 +40,7 @@ public final class Simulation {
     Simulation(long seed, double longOutages) {
         this.longOutages = longOutages;
         dice = new FaultDice(seed);
-        estate = new RandomEstate(dice);
+        estate = new RandomEstate(dice, RandomPromises.of(seed));
         world = new World(estate.built(), Policies.named(dice.chance(0.7) ? Policies.DEFAULT : "cheapest"));
         scheduler = world.scheduler();
         calls = new Calls(world);

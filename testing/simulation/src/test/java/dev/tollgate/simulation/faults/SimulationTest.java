@@ -35,6 +35,12 @@ class SimulationTest {
                         "release expired");
     }
 
+    @Test
+    void estatesWithGuaranteesAndBudgetsKeepEveryPromiseToo() {
+        Campaign campaign = Campaign.run(RandomPromises.LAST_PLAIN_SEED + 1, 400, 2, done -> {});
+        assertThat(campaign.failures()).isEmpty();
+    }
+
     /** In this seed, the last claims for whole resources look like a burst. */
     @Test
     void aBurstRaisesNoPriceOfAnUnusedResource() {

@@ -77,6 +77,11 @@ final class Stage {
                 Answer.Recorded.class::isInstance);
     }
 
+    void change(Request request) {
+        calls.repeat(world.group(0).siteOf(0), 0, request, Answer.Synced.class::isInstance);
+        runFor(10);
+    }
+
     long reserved(String resource) {
         return world.groups().stream()
                 .mapToLong(group -> group.books().reserved()[estate.resourceIndex(resource)])

@@ -3,6 +3,8 @@ package dev.tollgate.simulation.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
@@ -64,6 +66,26 @@ class TenantPromisesTest {
         assertThat(spend(stage))
                 .as("with new leaders, once the leases have ended")
                 .isEqualTo(20);
+
+        passDays(stage, 1);
+        assertThat(spend(stage)).as("the rest of the month's").isEqualTo(30);
+        passDays(stage, 31);
+        assertThat(spend(stage)).isEqualTo(50);
+    }
+
+    @Test
+    void aBudgetThatMovesKeepsWhatWasSpentAndOffersTheRest() {
+        Stage stage = stage(3, MOVER);
+        stage.watch(new TenantPromisesKept(stage.estate.topology()));
+        assertThat(spend(stage)).isEqualTo(20);
+        for (int cell = 0; cell < 3; cell++) {
+            stage.change(new Request.Assign(
+                    stage.world.group(cell).name(),
+                    new Assignment(false, List.of(), List.of("mover"), null, 60),
+                    stage.world.group(0).books().estate().charter().version()));
+        }
+        assertThat(stage.world.group(0).books().estate().moves()).hasSizeGreaterThan(3);
+        assertThat(spend(stage)).isEqualTo(20);
 
         passDays(stage, 1);
         assertThat(spend(stage)).as("the rest of the month's").isEqualTo(30);
