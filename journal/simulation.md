@@ -40,6 +40,9 @@ After the fixes, 100,000 seeds passed with the first fixed curve, and again with
 failed 50 of 1,500 seeds: it refused a query of the highest value as `congested` on a site that nobody used. They now
 charge no rent on an unused resource.
 
+One later seed in 4,000 broke `NoGuessing`. A replacement books only what it needs on top of the query that it replaces. When that query ended first, the replacement was
+proposed with no check of the site's health. The ledger refuses such a record, so no answer was wrong. The leader now plans it again instead.
+
 ## Are the checks any good?
 
 `PlantedBugsTest` plants bugs between the core and its world, so the product carries no switches. To see that real

@@ -173,6 +173,23 @@ class LateInputsTest implements Outbox {
     }
 
     @Test
+    void aReplacementIsNotProposedOnRoomThatItsPredecessorHasGivenUp() {
+        send(new Request.Submit(AT_HOME, 10_000));
+        pass(1000);
+        echo("s1", 10_000);
+        settle();
+        Query next = Query.of("next@s1", 10, AT_HOME.inputs()).withReplaces(AT_HOME.id());
+        List<Answer> answers = send(new Request.Submit(next, 10_000));
+        pass(1000);
+        send(new Request.Complete(AT_HOME.id(), null));
+        settle();
+        proposed.clear();
+        echo("s1", 0);
+        assertThat(((Decision.Rejection) decisionAmong(answers)).reason()).isEqualTo(Reasons.NOT_HELD);
+        assertThat(proposed).noneMatch(Entry.Admit.class::isInstance);
+    }
+
+    @Test
     void aNewLeaderKeepsTheFloatsOfTheLast() {
         send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
         pass(1000);

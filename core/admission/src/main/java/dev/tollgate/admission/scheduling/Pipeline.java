@@ -468,6 +468,9 @@ public final class Pipeline implements Booking.Listener {
                 failed(booking, states.get(resource));
             }
         }
+        if (booking.open && takeovers.hasNothingToReplace(booking.attempt.query)) {
+            fallThrough(booking.attempt, Refusals.overtaken(booking));
+        }
         takeovers.overdrawn(booking).forEach(state -> failed(booking, state));
         return booking.open;
     }

@@ -62,7 +62,7 @@ public final class Takeovers {
         if (query.replaces() == null) {
             return planning.get();
         }
-        if (leases.find(query.replaces()) == null) {
+        if (hasNothingToReplace(query)) {
             String message = "The query that it replaces, " + query.replaces()
                     + ", is not held. Submit it under a new ID, without replaces.";
             return Plan.refusing(new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
@@ -74,6 +74,10 @@ public final class Takeovers {
         } finally {
             shift(freed, 1);
         }
+    }
+
+    boolean hasNothingToReplace(Query query) {
+        return query.replaces() != null && leases.find(query.replaces()) == null;
     }
 
     /** What must be booked for the query to have its claims. */

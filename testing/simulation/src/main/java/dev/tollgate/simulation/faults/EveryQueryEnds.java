@@ -53,7 +53,8 @@ final class EveryQueryEnds {
                 .allMatch(view -> view.liveLeases() == 0
                         && view.estate().cellCount() == world.groups().size()
                         && IntStream.range(0, view.custody().withheld().length)
-.allMatch(resource -> view.custody().withheld(resource) <= spentBeforeItMoved(view, resource))
+                                .allMatch(resource ->
+                                        view.custody().withheld(resource) <= spentBeforeItMoved(view, resource))
                         && stopped.stream().allMatch(lost -> hasTakenBack(view, lost.cell())));
     }
 

@@ -44,7 +44,8 @@ final class RandomEstate {
         int level = dice.chance(0.15) ? FeatureLevel.ZERO : FeatureLevel.LATEST;
         promises = level == FeatureLevel.ZERO ? null : offered;
         first = topology(first.sites(), first.links(), first.tenants());
-        founding = ClusterConfig.found(first, CellLayout.of(first, cells, replicas)).foundedAt(level);
+        founding = ClusterConfig.found(first, CellLayout.of(first, cells, replicas))
+                .foundedAt(level);
     }
 
     ClusterConfig founding() {
