@@ -43,14 +43,15 @@ final class BoundCommand implements Callable<Integer> {
             paramLabel = "S",
             description =
                     "The length of a slot of time. Shorter ones give a tighter bound. By default it suits the trace.")
-    double slotS;
+    @Nullable
+    Double slotS;
 
     @Option(names = "--json", description = "Prints JSON.")
     boolean json;
 
     @Override
     public Integer call() throws IOException {
-        Hindsight hindsight = new Hindsight(rounds, delayS, slotS);
+        Hindsight hindsight = new Hindsight(rounds, delayS, slotS == null ? 0 : slotS);
         Estate estate = Estate.of(Documents.read(topology, Topology.class));
         Bound bound = hindsight.bound(estate, TraceReader.readAll(trace), BoundCommand::showProgress);
         if (json) {

@@ -19,7 +19,7 @@ class FirstStepsTest {
     @Test
     void helpShowsRealDefaultsAndNoJavaNames() {
         CommandLine root = Tollgate.commandLine();
-        assertThat(root.getSubcommands().get("bound").getUsageMessage()).contains("Default: 300");
+        assertThat(root.getSubcommands().get("simulate").getUsageMessage()).contains("Default: 1000");
         root.getSubcommands().values().forEach(FirstStepsTest::checkHelp);
     }
 

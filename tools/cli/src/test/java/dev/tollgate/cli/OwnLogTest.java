@@ -28,7 +28,7 @@ class OwnLogTest {
         assertThat(run("replay", "--topology", TOPOLOGY, "--trace", trace, "--out", out, "--report", report))
                 .isZero();
         assertThat(Files.readAllLines(out)).hasSize(7);
-        assertThat(Files.readString(report)).contains("\"policy\":\"cheapest\"", "\"offered_value\":7.0", "Zoë's team");
+        assertThat(Files.readString(report)).contains("\"name\":\"cheapest\"", "\"offered_value\":7.0", "Zoë's team");
     }
 
     @Test
