@@ -136,6 +136,10 @@ Reaching a fault is not the same as reaching it often. As planted bugs in today'
 the twice-decided ID by none in 1,500. Each needs four or five things at once. Two compound steps, which shrink what is on loan and
 then silence its owner, and which lose the amending cell while it is silent, raised that to 14 and 6 in 1,500.
 
+Seeds 9287145 and 9288783, of 100,000, failed `LoansAgree`, and the check was wrong. It let an owner take a loan back unasked only from a stopped cell,
+but a cell that is fenced by mistake runs on. A write-off nearly always empties its loan first; here the last pin ended within the 5 s between write-offs, so the fence did.
+The check now allows that only for the whole loan, 60 s or more after the owner logged the fence. `LoansCoverPromises` still checks that no holder relies on it.
+
 ## Results of the scripted scenarios and the loan model
 
 `ScenariosTest` scripts these on 12 sites in three regions, under the same checks.

@@ -4,17 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Loans;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Neither side of a loan logs a value of the other's counter that the other has not committed, or goes below zero. */
 public final class LoansAgree implements Invariant {
+    private record Fenced(int by, String cell) {}
+
     private final World world;
     private final Map<Integer, Estate> estates = new HashMap<>();
+    private final Map<Fenced, Long> fencedAt = new HashMap<>();
 
     LoansAgree(World world) {
         this.world = world;
@@ -32,6 +37,9 @@ public final class LoansAgree implements Invariant {
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Amend amend) {
             estates.put(cell, new Estate(amend.charter()));
+        } else if (event instanceof Event.Fence fence) {
+            fencedAt.putIfAbsent(
+                    new Fenced(cell, fence.cell()), world.scheduler().now());
         } else if (event instanceof Event.Loan loan) {
             Estate estate = requireNonNull(estates.get(cell));
             int owner = estate.cellIndex(loan.owner());
@@ -54,10 +62,22 @@ public final class LoansAgree implements Invariant {
             if (isOwner
                     && loan.lapse() == null
                     && !world.group(borrower).isStopped()
+                    && !endsAFencesWait(owner, loan)
                     && loan.returned() > (resource < 0 ? 0 : other.loans().returned(resource, borrower))) {
                 throw new Violation(this, "the owner counts on more than was returned: " + loan);
             }
         }
+    }
+
+    /**
+     * A cell that is fenced by mistake runs on, and its owner takes the whole loan back unasked, a lease's length later
+     * at the soonest. {@link LoansCoverPromises} checks that no holder still relies on it.
+     */
+    private boolean endsAFencesWait(int owner, Event.Loan loan) {
+        Long since = fencedAt.get(new Fenced(owner, loan.borrower()));
+        return since != null
+                && loan.returned() == loan.lent()
+                && world.scheduler().now() - since >= Loans.USUAL_LEASE_S * Scheduler.SECOND;
     }
 
     private static boolean isNegative(long[] amounts) {

@@ -47,6 +47,11 @@ class PlantedBugsTest {
     }
 
     @Test
+    void anOwnerThatIsToldOfTwiceTheReturn() {
+        assertCaught(LoansAgree.class, inCounters(gossip -> gossip.asBorrower().returned(), 2));
+    }
+
+    @Test
     void anOwnerThatForgetsPins() {
         assertCaughtInALongOutage(LoansCoverPromises.class, inEntries(entry -> inRequest(entry, 0, false)));
         assertCaughtInALongOutage(NeverOverbooked.class, inEntries(entry -> inRequest(entry, 0, false)));
