@@ -103,3 +103,7 @@ a loan lapses early, even if nobody takes the room. The audit no longer counts a
 
 In `faults lost-borrower cut-borrower lost-quota`, on a busy 32-core machine, the loans were seen back 97 s after the loss, and a crashed
 region admitted 11 s after its restart.
+
+One seed in 100,000 (9262165, as seeds were drawn before budgets) failed `AllCapacityReturns`, and looked like a loan that never came back. The check had begun too soon.
+A query that was sent only once was still waiting, and its admission committed 31 ms after `EveryQueryEnds` saw no lease and no open call, so the link was rightly held.
+`EveryQueryEnds` now also waits until no leader has an undecided query, and fails if one is left after 40 s. That seed then passed, with the same admission.

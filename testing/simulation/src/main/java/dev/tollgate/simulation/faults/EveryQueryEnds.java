@@ -33,15 +33,25 @@ final class EveryQueryEnds {
         Scheduler scheduler = world.scheduler();
         long calmAt = scheduler.now();
         scheduler.runUntil(calmAt + STRAGGLERS);
-        while (!calls.open().isEmpty() || calls.hasPlans() || !drained()) {
+        while (!calls.open().isEmpty() || calls.hasPlans() || anyUndecided() || !drained()) {
             if (!calls.open().isEmpty() && scheduler.now() > calmAt + TO_SETTLE) {
                 throw new Violation(this, "still open: " + calls.open().get(0));
+            }
+            if (anyUndecided() && scheduler.now() > calmAt + TO_SETTLE) {
+                throw new Violation(this, "a query was never decided");
             }
             if (scheduler.now() > calmAt + TO_DRAIN) {
                 throw new Violation(this, "a lease never ended, or a fence or a move never took effect");
             }
             scheduler.runUntil(scheduler.now() + Scheduler.SECOND / 2);
         }
+    }
+
+    /** A query that was sent only once has no open call, but may still be waiting, and be given a lease. */
+    private boolean anyUndecided() {
+        return world.groups().stream()
+                .flatMap(group -> group.running().stream())
+                .anyMatch(leader -> leader.peek().waiting() > 0);
     }
 
     private boolean drained() {
