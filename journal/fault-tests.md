@@ -245,3 +245,18 @@ All 16 scenarios pass with `--seed 60413`, and miss no target. Their audits cove
 `grab` runs on prices as stale as the emulated WAN makes them. The simulation runs it on
 prices that are 1 s stale. In `peak`, an unrelated query has its home, and its placement or the sites that it names,
 in other cells. Power loss, and a monotonic clock that jumps, are not among these scenarios.
+
+## With five replicas, lapsing loans and moves
+
+The 16 earlier scenarios and `deaf-leader` each ran once at e7afac7a, with seed 1, four at a time. None failed. Two missed a target, both at their first fault, while the
+load average was 270 to 390 on 32 cores: in `five-replicas` and in `peak`, no query of na was admitted within the sample. The other two cells met it in both. They were not run again.
+
+A checker who wrote none of the code drove the cluster with its own client, and judged the record by its own rules. On the last three commits it sent 77,383 IDs in nine runs, through kills, cuts, lost and
+restored disks, lapses, fences, moves and changes of topology. It found no broken promise, and caught 12 of 12 planted ones. Only one short run was on the very last commit. Earlier it found:
+
+- A site that was moved from a cell that was fenced soon afterwards stayed partly withheld for a day, whatever the operator said of that cell's leases. Fixed.
+- Deleting the pre-vote guard had left no test of a deaf leader. `deaf-leader` is one, and a cell admits again after 4.9 to 5.6 s.
+- The planted bugs were allowed 2,000 seeds in place of 200. Restored.
+
+The three tests of bursts that were listed as weaker went with their mechanism, and "small queries get in during a burst" has no successor.
+No planted bug yet shows that `LoansAgree`'s 60 s after a fence, or `EveryQueryEnds`'s 40 s for undecided queries, can fail.

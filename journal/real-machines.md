@@ -26,3 +26,15 @@ is a guess at the cause. The default buys surviving any two failures with rate t
 
 All 60,149 queries were decided: 49,205 admitted, 10,936 refused as unreachable and 8 as congested. The audit of 257,091 requests, given the
 outages, found all four promises kept, and nothing stayed reserved. Holders gave up 1,288 leases. The slowest wait was 32 s.
+
+## On one machine
+
+Three alternating runs of bf2e603 and 5304c7f4, on 32 cores of a contended host:
+
+| | bf2e603 | now |
+| --- | --- | --- |
+| `bench peak --warm-up 10 --seconds 10`, decisions a second | 49,569, 50,928, 56,940 | 17,811, 32,273, 31,325 |
+| `replay` of 240,576 queries | 36.0, 40.7, 37.4 s | 30.8, 31.7, 29.9 s |
+| `bound` on them, at the same slots | 29.4, 27.3, 28.9 s | 7.4, 7.6, 9.1 s |
+
+The peak fell by 38% at the median. Five replicas now share the cores where three did, and with three the new code is [about a tenth slower](tenants.md#speed). This is the first thing to profile next.
