@@ -40,7 +40,7 @@ public final class Ports {
         int firstBlocks = Math.max(1, (EPHEMERAL - count - LOWEST) / BLOCK);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             int base = LOWEST + BLOCK * ThreadLocalRandom.current().nextInt(firstBlocks);
-            if (firstTaken(base, count).isEmpty() && claim(base, count)) {
+            if (claim(base, count) && firstTaken(base, count).isEmpty()) {
                 return base;
             }
         }
