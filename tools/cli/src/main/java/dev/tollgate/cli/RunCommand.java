@@ -101,8 +101,10 @@ final class RunCommand extends ClientCommand {
         boolean completed = false;
         try {
             reservation.onDown(resources -> passOn(resources, down));
-            Process process = start(reservation, placement, down);
-            try (Watchdog watchdog = Watchdog.over(process, reservation.remaining())) {
+            Process process;
+            try (Watchdog watchdog = Watchdog.start()) {
+                process = start(reservation, placement, down);
+                watchdog.watch(process, reservation.remaining());
                 completed = supervise(process, watchdog, reservation, query);
             }
             int status = process.waitFor();

@@ -26,8 +26,8 @@ final class Watchdog implements AutoCloseable {
         deadlines = new PrintStream(process.getOutputStream(), true, StandardCharsets.UTF_8);
     }
 
-    /** If it cannot be started, the command is killed. */
-    static Watchdog over(Process command, Duration left) throws IOException {
+    /** Returns once it runs, so that a command that is started afterwards is watched from its first moment. */
+    static Watchdog start() throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx32m",
@@ -36,18 +36,19 @@ final class Watchdog implements AutoCloseable {
                         "-XX:-UsePerfData",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Watchdog.class.getName(),
-                        Long.toString(command.pid()),
-                        Long.toString(nowMs() + left.toMillis()))
-                .redirectOutput(Redirect.DISCARD)
+                        Watchdog.class.getName())
                 .redirectError(Redirect.DISCARD);
         builder.environment().keySet().removeIf(name -> name.matches(".*JAVA(_TOOL)?_OPTIONS"));
-        try {
-            return new Watchdog(builder.start());
-        } catch (IOException fault) {
-            command.destroyForcibly();
-            throw fault;
+        Process started = builder.start();
+        if (started.getInputStream().read() < 0) {
+            throw new IOException("The process that watches the command has ended as it started.");
         }
+        return new Watchdog(started);
+    }
+
+    void watch(Process command, Duration left) {
+        deadlines.println(command.pid());
+        deadlines.println(nowMs() + left.toMillis());
     }
 
     /** Lets the command live for this long from now. */
@@ -64,14 +65,15 @@ final class Watchdog implements AutoCloseable {
         process.destroyForcibly();
     }
 
-    public static void main(String[] arguments) throws InterruptedException {
-        ProcessHandle command = ProcessHandle.of(Long.parseLong(arguments[0])).orElseThrow();
-        AtomicLong untilMs = new AtomicLong(Long.parseLong(arguments[1]));
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        System.out.println("ready");
+        ProcessHandle command = ProcessHandle.of(Long.parseLong(orders.readLine())).orElseThrow();
+        AtomicLong untilMs = new AtomicLong(Long.parseLong(orders.readLine()));
         AtomicBoolean orphaned = new AtomicBoolean();
         Thread reader = new Thread(() -> {
             try {
-                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
-                        .lines()
+                orders.lines()
                         .forEach(line -> untilMs.set(Long.parseLong(line)));
             } finally {
                 orphaned.set(true);
