@@ -157,3 +157,11 @@ The check now allows that only for the whole loan, 60 s or more after the owner 
 | `testing/spin/check loans` | 1 | 3 | 3 | 230,258 |
 | `testing/spin/check --full loans` | 2 | 3 | 3 | 36,714,134 |
 | likewise, `terms.pml` for a quota | 1 | 2 | | 74,993,417 |
+
+## Two seeds that still fail
+
+`simulate --first 9200001 --seeds 100000` at 0deb2b9d, the first such run with guarantees and budgets in the estates, fails on two. Neither is fixed.
+
+- 9224101, `NeverOverbooked`. An admission that was proposed just before its cell stopped for 94 s is committed when the cell returns, 3 s after the owner wrote the loan off. Its holder
+  should be promised no time, and the check means to leave such an admission out, but counts it. Whether the check or the system is wrong is not known.
+- 9247399, `AllCapacityReturns`. After all faults, the query that takes a whole site is refused as `unreachable`. Not examined.

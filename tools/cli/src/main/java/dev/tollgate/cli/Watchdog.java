@@ -68,13 +68,13 @@ final class Watchdog implements AutoCloseable {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         System.out.println("ready");
-        ProcessHandle command = ProcessHandle.of(Long.parseLong(orders.readLine())).orElseThrow();
+        ProcessHandle command =
+                ProcessHandle.of(Long.parseLong(orders.readLine())).orElseThrow();
         AtomicLong untilMs = new AtomicLong(Long.parseLong(orders.readLine()));
         AtomicBoolean orphaned = new AtomicBoolean();
         Thread reader = new Thread(() -> {
             try {
-                orders.lines()
-                        .forEach(line -> untilMs.set(Long.parseLong(line)));
+                orders.lines().forEach(line -> untilMs.set(Long.parseLong(line)));
             } finally {
                 orphaned.set(true);
             }
