@@ -163,5 +163,6 @@ The check now allows that only for the whole loan, 60 s or more after the owner 
 `simulate --first 9200001 --seeds 100000` at 0deb2b9d, the first such run with guarantees and budgets in the estates, fails on two. Neither is fixed.
 
 - 9224101, `NeverOverbooked`. An admission that was proposed just before its cell stopped for 94 s is committed when the cell returns, 3 s after the owner wrote the loan off. Its holder
-  should be promised no time, and the check means to leave such an admission out, but counts it. Whether the check or the system is wrong is not known.
+  has been promised nothing, and the check means to leave such an admission out. But it learns an admission's claims only after it has judged the event, so it counts this one. The fault
+  seems to be the check's. The seed has not been run with that mended, so what the holder is then told has not been seen.
 - 9247399, `AllCapacityReturns`. After all faults, the query that takes a whole site is refused as `unreachable`. Not examined.
