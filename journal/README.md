@@ -7,6 +7,11 @@ describe code that a later one replaced. [The manual](../README.md#the-manual) d
 
 - [Prices that follow demand](prices.md)
 - [The first prices](first-prices.md)
+- [Floors, and a place on spare](floors.md)
+- [Counting from the first submit](first-submit.md)
+- [Telling holders their speeds](spare-sites.md)
+- [Sharing out links](spare-links.md)
+- [Schedulers with no admission, made strong](deadline-baselines.md)
 - [Bursts](bursts.md)
 - [Prices after a spell of high values](slumps.md)
 - [Herding](herding.md)
@@ -22,29 +27,44 @@ describe code that a later one replaced. [The manual](../README.md#the-manual) d
 - [How many cells](cells.md)
 - [How cells share capacity](loans.md)
 - [Loans that lapse](lapsing-loans.md)
+- [Rebuilding loans and handovers](loan-states.md)
 - [Moving a running query](replacing.md)
 - [Ownership that can move](ownership.md)
 - [The feature level](feature-level.md)
 - [Founding, and cells that go back in time](founding.md)
 - [Replicating the ledger](replication.md)
 - [The restart rule](restart-rule.md)
+- [Voters that are as durable as the state](voters.md)
 - [Failover and cold starts](failover.md)
+- [Losing a leader at the peak](failure-at-the-peak.md)
 - [Storing decisions for ever](storage.md)
+- [What a decision costs each replica](packed-history.md)
 - [Refilling a follower](refill.md)
 
 ## Interfaces and engines
 
 - [Getting requests to leaders, and probes to agents](transport.md)
 - [Do the mesh and the packed format earn their code?](wire.md)
+- [From the client's socket to the leader's inbox, and back](front.md)
 - [The client: batching without waiting, and telling slow from dead](client.md)
 - [Limits by number do not bound memory](limits.md)
 - [Keeping tenants apart when IDs are shared](tenant-ids.md)
 - [Reading what users write](user-input.md)
 - [The Trino router](trino.md)
 - [Running Spark SQL where it was placed](spark.md)
+- [Cutting a Spark plan without changing its result](spark-cuts.md)
+- [Holding Spark's tasks to a site](spark-scheduling.md)
+- [Reserving a Spark statement stage by stage](spark-stages.md)
+- [Files that Spark opens without a plan](spark-unplanned-reads.md)
 - [The relay](relay.md)
+- [Bytes that pile up in a relay](relay-bursts.md)
+- [Broken reads](relay-broken-reads.md)
 - [Telling an operator what is wrong, and what happened](activity.md)
 - [Usage over a long history](usage.md)
+- [A full heap, and reports that delayed admissions](size.md)
+- [Where the page's figures come from](figures.md)
+- [Figures that a trace can bear](true-figures.md)
+- [Kubernetes](kubernetes.md)
 - [Operations: what the trials found](operations.md)
 
 ## Testing
@@ -52,6 +72,8 @@ describe code that a later one replaced. [The manual](../README.md#the-manual) d
 - [One simulated world for replay and for faults](simulation.md)
 - [The audit: sound without clocks](audit.md)
 - [Fault tests on real processes](fault-tests.md)
+- [Tests that were changed, and their review](changed-tests.md)
+- [Comparing with plain Spark](spark-comparison.md)
 - [The emulated WAN and the local cluster](emulated-wan.md)
 - [Running the placements](execution.md)
 - [Power loss and partitions on separate machines](power-loss.md)
@@ -61,6 +83,12 @@ describe code that a later one replaced. [The manual](../README.md#the-manual) d
 
 - [The baseline](baseline.md)
 - [The bottleneck, as it moved](bottlenecks.md)
+- [The leader's one thread](leader-thread.md)
+- [What a plan costs](planning-cost.md)
+- [A faster replay](replay-speed.md)
+- [Pinning a long lease while it is booked](early-pins.md)
+- [Packet loss between continents](packet-loss.md)
+- [Nodes that are sick, not dead](sick-nodes.md)
 - [The peer on etcd](peer.md)
 - [Scaling to 100 sites and 1,000 machines](scaling.md)
 - [Measurements of the first release](first-release-figures.md)

@@ -106,3 +106,49 @@ repeats any holder's. `load` and the fault tests make their own IDs and send no 
 Spark 4.0 has Netty 4.1 and Jackson 2.18, and the client needs 4.2 and 2.23. The JDK's HTTP client would have made the
 artifact small, but it cannot ration connections or dials, which the client's behaviour under overload rests on, and that
 was not worth measuring again. The standalone jar renames the libraries instead. It has no dependencies, but it is 10 MB.
+
+## Following a speed
+
+A floor under 1 is safe only if the program slows down, and the client cannot see whether it does.
+
+| option | why not, or why |
+| --- | --- |
+| Always ask for the speed | A program that never looks would claim spare, ignore its loss, and report a false `full_speed_s`. |
+| Begin to ask at the first `speed()` | One line of logging would count as a promise. It also comes after the submit, which is too late for a default deadline. |
+| Never ask, and say in the docs that the program is at its floor | It would run at full speed on others' cores. |
+| An option on the client | Chosen. Without it the client refuses a deadline, and never hands over part of a reservation. |
+
+A tenant's `default_deadline` reaches programs that never asked for one. No client can opt out of it by itself:
+
+- `finish_within_s` equal to `duration_s` gives a floor of 1 or else 0. It also changes how the query waits, and older nodes refuse the field.
+- Replacing the query with a full one changes its ID, so `cancel` and `resume` would miss it.
+- Running at full speed until spare is taken back would end a job at each lost answer.
+
+So the holder's name says whether it follows speeds: it then ends in `+speed`. Every earlier client's `reserve` names a holder without that.
+
+One timer asks for all of a client's queries, so that they share batches. With the holder's own node paused, Java stayed at full speed.
+Python leaves a silent node only after 3 s, so it was at its floor for 1.6 s.
+
+Both clients counted their patience from `max_wait_s`, and so failed a query that its tenant's `default_max_wait_s` kept waiting for longer.
+A default deadline would have done the same. A 202 now counts as an answer.
+
+## Slowing a command that knows nothing of it
+
+`nice` caps nothing, and a cgroup's `cpu.max` needs privileges and a count of cores. So `run` pauses the command, as cpulimit does.
+
+- The command stays in `run`'s process group, so that the terminal and Ctrl-C work as before. Its processes are signalled one by one.
+- The watchdog does the pausing. In `run` itself, a freeze would leave the command at full speed until its lease ended.
+- Java cannot send SIGSTOP. One shell sends all the signals, and resumes what it paused when its input ends, so killing the watchdog leaves nothing paused.
+- There is no fixed cycle. The command is paused when it is 50 ms ahead, which makes up for late timers on a busy machine.
+- The kernel sends SIGHUP to a group that becomes orphaned while a member is paused. So the watchdog ignores that signal.
+
+A single process ran for 0.51 of the time at speed 0.5, and 0.26 at 0.25. Short-lived children were harder. The trial was a script that runs
+40 children of 0.11 s in turn, against a scripted node, on a machine with 500 processes and a load average over 100. Each design ran once:
+
+| how new children are found | real speed at 0.5 | at 0.25 |
+| --- | --- | --- |
+| a listing of all processes twice a second | 0.60 | 0.39 |
+| the same, and at each pause | 0.63 | 0.36 |
+| `/proc/PID/task/*/children` at each pause | 0.52 | 0.26 |
+
+The second was the first guess. It gained nothing, since a listing took 30 to 100 ms, and the new child ran on meanwhile.

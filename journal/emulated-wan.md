@@ -58,6 +58,8 @@ gives up during a cut is dropped whole, or its retries would all arrive together
 `cut A B` first isolated each site by itself. That cannot show a continent that goes on admitting its own queries, so
 the named sites now form one island.
 
+Packet loss came later, and has [its own entry](packet-loss.md).
+
 ## Starting 22 JVMs on two cores
 
 The CPU that the nodes had used when `up` returned, all with the quick compiler and the serial collector:

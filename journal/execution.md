@@ -22,7 +22,7 @@ ends at `runs_s`.
 | --- | --- |
 | the rate | The query would take bandwidth that was promised to others, which is the very thing under test. |
 | some bytes | The links could no longer be checked against the placements, or the shares against the inputs. |
-| the end | Chosen. A query that crosses a link takes the longer of the two times, on an idle estate as well. |
+| the end | Chosen, and later [given up for queries with deadlines](spare-sites.md#a-second-try-with-seed-41). A query that crosses a link takes the longer of the two times, on an idle estate as well. |
 
 ## One connection for each stream and link
 

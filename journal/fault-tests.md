@@ -259,4 +259,142 @@ restored disks, lapses, fences, moves and changes of topology. It found no broke
 - The planted bugs were allowed 2,000 seeds in place of 200. Restored.
 
 The three tests of bursts that were listed as weaker went with their mechanism, and "small queries get in during a burst" has no successor.
-No planted bug yet shows that `LoansAgree`'s 60 s after a fence, or `EveryQueryEnds`'s 40 s for undecided queries, can fail.
+
+## Budgets, guarantees and replacements
+
+The ten scenarios from `moved-again` to `far-pool` repeat faults that were found by hand. Each ran once against the nodes of 00a83f6, where it failed, and once against the
+rebuilt loans, where it passed, with `--per-minute 120` or 600 and load averages of 130 to 370 on 32 cores. `moved-shrink` first failed there too, through
+[a fault of the audit](simulation.md#checking-from-the-holders-side). The audit by itself saw two of them on 00a83f6: 640 cores promised of 320 in `unheard`, and $50 of $25 in `lost-spender`.
+
+`deaf-leader` allowed 20 s, though its fault cost 8 s in the median and under 5 s now and then. A limit on each cut cannot tell those apart, so it now cuts nine times, and
+the median must also be under 6.5 s. With three replicas it was 5.0 s, of 3.3 to 6.8 s. With the leader planted to step down 3.5 s later it was 8.4 s, and the scenario
+failed. The original fault was not put back.
+
+The limits of `LoansAgree` and `EveryQueryEnds` now have planted bugs, in `LimitsOfChecksTest`.
+
+## The check of 21568b1
+
+A model that wrote none of the code made a new driver and checker in Python, from the promises and the manual. They are not in the repository.
+
+The driver overloads nine sites in three regions over HTTP, with sizes drawn from the Alibaba and Facebook traces. It uses quotas, budgets, guarantees, leases of 1 to 130 s,
+duplicates and replacements, whose answers it often ignores. Meanwhile it kills, pauses and cuts nodes, calls deposed leaders, loses a cell for 108 s, restores old and empty disks,
+changes the topology, grows cells, and moves and fences in chains. The checker adds up what holders were promised at each moment, and compares every answer with the history.
+At the end each cell must get each site, link and quota of cores whole. It caught 18 of 18 violations that were planted in a record.
+
+| commit | seed | replicas | IDs | requests | admitted | faults, moves, fences | found |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 82bae3f | 7101 | 3, then 5 | 25,959 | 92,932 | 10,182 | 16, 12, 2 | a fault of the driver |
+| a7fdaa8 | 7202 | 5 | 27,561 | 99,081 | 10,740 | 15, 12, 2 | nothing |
+| a7fdaa8 | 7303, stopped early | 3 | 18,585 | 56,354 | 8,776 | 13, 1, 0 | a guarantee refused |
+| a7fdaa8 | 7404, stopped early | 5 | 26,382 | 72,757 | 11,293 | 14, 12, 2 | nothing |
+| 21568b1 | 7606 | 5 | 19,083 | 76,795 | 8,032 | 12, 7, 1 | nothing |
+| 21568b1 | 7707 | 3, then 5 | 19,580 | 67,899 | 7,912 | 12, 7, 1 | nothing |
+
+No run broke one of the four promises. The machine ran out of memory during 7202 and 7303. The last two runs had a shorter list of faults, for lack of time.
+
+- **A guarantee was refused** once in 681 requests: 79.846 of its 80 cores were free. A borrower held more of the site than of its pools, as in 61 of 7,356 states of such loans,
+  each time for under a second. 21568b1 returns them together, and none of 3,279 states showed it.
+- **The driver's fault:** six leases on an absent owner's sites were lost, because it had cut off two of their cell's five replicas and then killed a third. It now leaves a majority.
+  In the last two runs, all 10 such leases were promised at least 80 s of the owner's absence, through a change of leader.
+- **A guarantee is not available at all times.** Of 1,146 requests for a whole one in the last two runs, 145 were refused while a fenced owner was outwaited, 7 during a move, and 8 within
+  25 s of lowering the site. The checker excuses these, and also `unreachable`.
+
+The check did not find the [deposed leader's fault](voters.md) in a7fdaa8, and calls deposed leaders on purpose only since then. Its kills during a cell's growth are timed at random, so it
+probably missed the moment between a checkpoint and the voters. It tried no wrong clocks, no power loss, no change of day and no upgrade.
+
+## Every scenario on e282304e
+
+The first attempt ran five scenarios at once, and the load average reached 520. `calm`'s median wait was 7 s, and `each-site` failed before its first fault, since a small query at some site was not admitted within 10 s.
+That attempt was stopped, and its nodes' logs were not kept. The second had the same seed, 7311, four at once, and nodes with only the quick compiler.
+
+There `tenants` stopped when a call to the emulated WAN's controls got no bytes. The JDK's server closes idle connections after 30 s, and its client does not retry a PUT. The emulator now keeps none open,
+and with that the same seed passed on 764e0308. At load averages of 100 to 350, `calm`, `each-site` and `failover` missed their time targets.
+
+## The check of deadlines and spare
+
+A model that wrote none of the code made a new driver and checker in Python, from the promises and the manual. They are not in the repository.
+
+The driver overloads three cells of three replicas, with two agents and a relay at each site. Sizes are drawn from the Alibaba and Facebook traces, and compressed to seconds and megabytes.
+About 60% of the queries have a deadline, their own or their tenant's, and their holders ask for speeds. Holders read real bytes through the relays. The emulated links are three times as
+wide as the topology's, so only the relays can keep to the rate. There are quotas, a budget, guarantees, duplicates and replacements. Meanwhile it kills and pauses leaders, agents and relays,
+pauses a cell's majority, empties a disk, cuts links, sites and regions, moves a site, and fences a cell.
+
+| commit | seed | sites | IDs | requests | admitted | faults | GB read | found |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d013d481 | 8101 | 6 | 2,458 | 47,827 | 1,724 | 14 | 3.4 | a starved floor |
+| d00555ce | 8202 | 9 | 4,861 | 100,953 | 3,267 | 20 | 6.1 | five more, and a slow refill |
+| 7ef76e99 | 8303 | 6 | 2,368 | 48,336 | 1,710 | 14 | 3.4 | nothing new |
+| 6b40bd78 | 8405 | 9 | 5,734 | 111,004 | 3,934 | 27 | 7.4 | a healthy link above its rate |
+
+No run broke one of the four promises. The checker caught 15 of 15 violations that were planted in a record, in the first run and in the last. These are the last run's figures, at load averages of up to 174:
+
+| promise | measured |
+| --- | --- |
+| `reserved` covers the floor, and quotas count full speed | No exception. All three quotas reached 100%, and the budget $2.3999 of $2.40. |
+| No speed is under its floor | None of 77,524. |
+| Speeds exceed a site's cores for at most 3 s | 1.8 s at most, and 2.2 s in an earlier run. |
+| Spare goes on without a leader | From 3 s after each of seven losses, 32% to 92% of the cell's answers were above the floor. Before, 44% to 66% were. |
+| A floor on a healthy route is served | At least 92% of it, in each of 2,355 windows of 3 s. |
+| No link carries more than its rate | **Not held.** See below. |
+
+### What it found
+
+- **One frozen node starved the floors at its site's relay.** The relay always asked the same node first about a lease, and waited 5 s for it. So first reads waited that long, and reads on short leases broke while their holders
+  renewed. 077ae66e asks the next node after 0.4 s, and the last two runs did not show it.
+- **A link can run about a second ahead of its rate, if the wire is faster.** After a cut healed, one carried 1.40 times its rate for 2 s, and 1.02 times for 10 s. A link that was never cut also carried 1.39 times for 2 s, as a read of
+  three hops resumed after a stall. Paced bytes had probably waited in the sender's socket buffers. See [the cure](relay-bursts.md). Over 10 s, no healthy link passed 0.96.
+- **The retry of a broken read can get 402,** though it asks only for the missing bytes. That happened 9 times in 4,733 reads, all of several hops, in queries of 1 to 14 MB. Bytes that are lost on the way counted against the allowance. See [the cure](relay-broken-reads.md).
+- **Refilling an emptied replica slowed its cell.** For 35 s the median renewal took 1.1 to 2.6 s in place of 0.05 s, 223 submits got 503 or 429, and then the leader was deposed. The load average was 99. The cause was not traced.
+- **A floor also needs its relay to reach the query's cell.** With that cell cut off, three reads on healthy links stopped when their leases ran out at the relay, as the manual says.
+
+The first run also showed capacity still reserved at its end. The driver had looked before the fenced cell's loans were due back, and it now waits for them.
+
+The check tried no wrong clocks, power loss, upgrade, tokens, five replicas, workers or Spark. It judged floors only on reads with one route and at least 20 kB/s, from 1.5 s after the request, so it does not show that a floor is served within a second.
+It checked that nobody else took guaranteed cores, but not that their tenant always got them, nor that queries ended on time. Later commits were not run.
+
+## The check of the work on speed
+
+A model that wrote none of the product made a new driver and checker in Python, from the promises and the manual. They are not in the repository.
+
+The driver overloads six sites with single requests and with contested batches of 500. Sizes come from the Alibaba, Facebook and CTC traces. Some queries have extreme numbers, odd Unicode, or 256 inputs,
+and retries spell their JSON differently. There are quotas, a budget, guarantees, deadlines, waits, duplicates and replacements. Old IDs are asked for again at every node, during the faults and after them.
+Each answer is compared with all others and with the history. At the end each cell must get each site and link whole.
+
+It kills, pauses and starves leaders, kills sites and all replicas at once, and empties or restores a replica. With three cells it also reads through relays, kills and pauses them, cuts links and sites, loses packets, moves sites and fences a cell.
+No run had all of these. Two of the three cells have five replicas, and so has a single cell. The three-cell runs used only the JVM's first compiler.
+
+| commit | seed | cells | IDs | operations | admitted | faults | load average | found |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| b563ef6e | 9102 | 1 | 66,830 | 208,045 | 29,367 | 3 | about 95 | nothing |
+| b563ef6e | 9201 | 3 | 26,557 | 118,886 | 15,152 | 12 | 60 to 100 | a guarantee refused, and floors behind |
+| e282304e | 9202 | 3 | 49,037 | 224,196 | 28,777 | 18 | up to 845 | the same, and one floor too low |
+| e282304e | 9304 | 1, with TLS and tokens | 253,659 | 764,162 | 100,976 | 8 | 120 to 190 | nothing |
+| e282304e | 9405 | 3 | 18,808 | 77,600 | 11,457 | 8 | 130 to 210 | a guarantee refused |
+| 81f3c83f | 9506 | 3 | 41,655 | 173,289 | 25,703 | 9 | 80 to 185 | nothing |
+
+No run broke one of the four promises. The checker caught 20 of 20 violations that were planted in the record of 9202. Two more runs were stopped at their start, for faults of the driver.
+
+| promise | measured |
+| --- | --- |
+| No ID is forgotten or decided twice, and a record reads the same everywhere | No exception. In 9304 the emptied replica, and then the restored one, went on to lead. |
+| Nothing is overbooked, over its quota or over its threshold | No exception. Every site reached 99.9% under load in 9102, and the budget reached 88% in 9405. |
+| A wait is not ended early, and outlasts a change of leader | No exception in 1,105 waits that ran out. One that ran out during a fault had 8 s from the repair. |
+| A tenant's token cannot touch another's ID | None did, in over 200 rounds of eight operations. |
+| No link carries more than its rate | At most 0.25 s ahead, and 0.03 s in the last run. Over 10 s, none passed 0.94. |
+| A broken read can be resumed | 47 finished after a failed try. No byte of 2.9 GB was wrong, and no read got 402. |
+| A floor on a healthy route is served | **Not held on a starved host.** See below. |
+
+### What it found
+
+- **A whole guarantee was refused** in 3 of 449 requests, apart from three during moves. In the one that was traced, 53.6 of 60 cores seemed free while three cells raced for the site's shared cores, and the owner lent the
+  guaranteed ones 0.12 s later. Such a query now waits a moment. None of 538 was then refused for lack of room, but seven were `unreachable`.
+- **Floors on healthy routes fell behind.** They got under 80% in 5 of 274 windows of 3 s in 9201, all in its first seconds, under a CPU quota. In 9202 it was 42 of 851, with 43% at worst. The manual warns of starved relays,
+  but the cause was not shown. In the last two runs, each of 321 windows had at least 94%.
+- **A refill slowed its cell, because of the emulated links.** Renewals took 2.5 s in place of 0.23 s. The emulator leaves control traffic 5% of a link, here 2.4 Mbit/s, and the refill filled that. The manual asks for 7.
+  From 9405 on the emulated links were 100 times as wide as the topology's, in place of three, and renewals took 0.22 s in place of 0.14 s. The last check's slow refill may have had the same cause. A refill does not limit its rate.
+- **One floor of 2,756 was too low for the time left.** Its submit had taken 2.9 s to be decided behind that refill, and only 1.4 s of that counted as waiting. The rest was probably spent on the way.
+- **Three appenders failed on assertions in Ratis,** about a follower's next index. No answer was affected.
+- **A replica that was being stopped logged that it would repair itself,** since its interrupted check of a checkpoint looked like damage. Nothing of that is stored.
+
+The check tried no slow disks, wrong clocks, power loss, upgrade, workers or Spark, and too few IDs to fill the filter. The driver made about 2,000 queries a second at most, far under the peak.
+It did not check that speeds fit a site, or that queries ended on time. Only the last run was on the last commit, and it had no fence, refill or restart of all replicas.

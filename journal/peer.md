@@ -71,6 +71,26 @@ The peer gained from the new client, codec, planner and JVM options. In unaudite
 The defaults stay. The decider's thread was 59% busy, and three deciders were no faster, so the limit is most likely etcd, and
 planning on several threads would not help it.
 
+## Five members, contested and not
+
+The peer now has five members, as a cell has five replicas, and both sync every commit. The aim was three times its rate, and **it is missed**:
+the medians give 1.3 times when contested, and 1.7 times when all fit.
+
+| thousands a second | Tollgate | admitted | the peer | admitted |
+| --- | --- | --- | --- | --- |
+| `contested` | 43.7, 55.6, 52.3 | 89 to 92% | 38.9, 41.7, 40.9 | 79 to 81% |
+| `roomy` | 67.7, 65.8, 68.6 | 100% | 40.3, 39.6, 43.7 | 100% |
+
+The systems ran in turn at 07c75926, with the same seeds, on 32 virtual cores that ran nothing else. The host was contended in the first pair of each row.
+The command is `BENCH='--warm-up 12 --seconds 5 --no-audit' testing/etcd-peer/compare contested roomy`. Only the peer's first run was audited, and it passed.
+So did an earlier run of Tollgate's, which made 46.9 when contested.
+
+- **The peer gained too.** It has the same planner, HTTP front and mesh, and all three have become faster.
+- **The warm-up was short.** That probably costs Tollgate more, since five of its JVMs have a replica's code to compile, and etcd has none. A longer one was not tried.
+- **Three deciders still lose.** With batches of 1,000 and three in flight they made 29.3 against one decider's 38.8, when contested. About a quarter of their transactions
+  met another's ceiling.
+- The peer's `cpu_us_each` leaves out etcd and the decider, so it does not compare.
+
 ## Halving its p99
 
 Half of the peer's 475 ms is under the links' own 248. To see how near any design could come, we changed the delays in `replay`,

@@ -1,8 +1,8 @@
 # Scaling to 100 sites and 1,000 machines
 
 The aims were 1.7 times the rate for each doubling of cells from 3 to 24, and 50,000 decisions a second on 1,000
-machines, with a site killed afterwards. The current figures are in [first-release-figures.md](first-release-figures.md). Every run here
-was on virtual machines whose speeds vary by up to 2 times, with traffic through tunnels, and each was made once.
+machines, with a site killed afterwards. Those figures are in [first-release-figures.md](first-release-figures.md), and today's design is
+[measured at the end](#five-replicas-at-100000-a-second). Every run here was on virtual machines whose speeds vary by up to 2 times, with traffic through tunnels, and each was made once.
 
 ## The order of the runs
 
@@ -66,3 +66,98 @@ its refusals were `unreachable`, as they must be for queries that need the dead 
 
 **The audit.** One process cannot check 20 million decisions in the time for which the machines were held, so each load
 process checks its own cell. That leaves out the comparison of a loan's two sides.
+
+## Five replicas at 100,000 a second
+
+The aim was 100,000 decisions a second for five minutes on about 1,000 machines, with p99 under 1 s, a million live leases, a site
+destroyed on the way, and a clean audit. **The rate, the leases and the audit were met. The p99 was not, and the run had 320 machines.**
+
+All 1,000 machines started, but so slowly that too little machine time was left to run them for five minutes. I let the workers'
+machines go before any node ran. Workers only report their health, so every node that decides was there, but this design has not
+run with 680 workers.
+
+### The run
+
+It was made once, at b547bbec, with 100 sites in 20 cells of five replicas, over TLS. Three zones had round trips of 80, 140 and 150 ms
+between them, and no added delay inside. Cells got 2,600 to 7,600 queries a second. No query had a deadline, so spare was idle.
+
+```sh
+bin/tollgate workload wide --sites 100 --seed 589289 --minutes 0.01 --out estate
+bin/tollgate configure --topology estate/topology.json --hosts hosts.yaml --cells 20 --out kit
+# On load machine I, where URLS lists SITE=URL for the agents of the Ith cell's sites, each site's second agent first:
+bin/tollgate bench batch --url "$URLS" --ca kit/authority.pem --token-file kit/operator.token --share "$I/20" \
+  --seed 640217 --start-at "$TIME" --report "share-$I.json" --shape day --rate 102000 --wan on --warm-up 30 --seconds 300
+```
+
+Nodes had the systemd unit's options, and replicas `-Xmx5g`. The leader's site of the busiest cell was destroyed 252 s into the timed
+part: two replicas and two agents.
+
+| over the five minutes, the loss included | measured | aim |
+| --- | --- | --- |
+| decisions a second, of 102,000 offered | 101,990 | 100,000 |
+| p99 in 16 cells | 0.37 to 0.64 s | 1 s |
+| p99 in the other four | **1.1, 1.4, 1.6 and 5.1 s** | 1 s |
+| median wait, by cell | 65 to 301 ms | |
+| live leases | 2.2 to 3.6 million | 1 million |
+| admitted | 98.3% | |
+| queries without a decision, leases lost, and violations, in all 33.7 million | none | none |
+
+Each load process keeps its own histogram, so the estate's p99 is not known. Their percentiles put between 0.9 and 5.8% of the waits over 1 s.
+Each also audits only its own cell. That checks the first three promises, but compares no loan's two sides, and does not test the fourth.
+
+The loss explains little of the miss. The worst cell is the one that was hit, but its p99 was over 1 s in 111 of the 250 seconds before.
+The other three had 15 to 17 such seconds, most of them in the first minute. There was no election before the loss.
+
+| after the loss | measured |
+| --- | --- |
+| a new leader | after 1.5 s |
+| the cell's waits are normal | after 11 s, and p99 reached 11 s on the way |
+| the estate's least second | 86,792 decisions, and the full rate was back after 5 s |
+
+The cell decided under 900 a second for four seconds, three of them with a leader. I did not find out why. The run is from before 177febc9,
+which stops a busy client from sending its calls to a new leader several times.
+
+### The rate for each core
+
+The figures are from before the loss. Busy cores count the whole machine, with its tunnels.
+
+| role | machines | cores each | cores in all | busy | of that, Java | busiest machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| leader | 20 | 8, or 6 in the eight quietest cells | 144 | 90 | 58 | 5.2 |
+| follower | 80 | 2, or 8 in the cell that was to be hit | 184 | 75 | 55 | 1.2 |
+| first agent, which takes probes | 100 | 2 | 200 | 76 | 21 | 1.1 |
+| second agent, which takes clients | 100 | 1 | 100 | 48 | 21 | 0.6 |
+| load | 20 | 4 to 6 | 100 | 46 | 41 | 3.2 |
+
+Without the load, that is **162 decisions a second for each core, 354 for each busy one, and 660 for each that Java used**. A decision
+comes with about 3.6 further requests, mostly renewals. The small followers saved machine time, and could not have led a busy cell.
+A replica's disk held at most 1.4 GB, and the audit's files about 1.1 GB when the traffic ended. The busiest cells' audits took about 100 µs a decision.
+
+### What is nearest to its limit
+
+**The leader's machine.** The leader's own thread used under 0.6 of a core in the busy cells. The rest is the planners, the log, collections, and above all
+packets: a leader of 3,900 a second kept 4.1 cores busy, and one of 7,600 kept 5.1. So about three cores do not depend on the cell's
+rate. An idle leader already took one. The hosts withheld 0.4 to 0.5 of a core from two of the four slow cells' leaders, against 0.04 at
+the median. That is the likely cause there, and not a proven one.
+
+The second agents come next. Measured from outside, which counts the host's work for their packets, the busiest were at 92 to 97% of their core.
+
+### The rehearsals
+
+| step | what it showed |
+| --- | --- |
+| `replay` of 3 s at 100,000 a second, 100 sites, 20 cells | Planning is about two fifths of the profile. Probes, news and loans are each under a tenth. |
+| 40 processes and two loads, held to six cores of a busy machine, at 5,000 a second | It never warmed up: waits of a minute, and holders gave up 66,000 leases. The audit passed. It says only that six cores are too few. |
+| 125 machines: two cells at their full share with replicas of 4 cores, the other sites on one machine each with light traffic | The two made about 4,000 to 5,000 of 7,500 a second. The shared machines were saturated too. |
+| the same without the light traffic | About 7,000 a second, with a growing backlog. The leader's thread ran 42% of the time, and waited 43% for a core. |
+| 122 machines, leaders of 8 cores | Both cells kept up, with p99 of 0.4 to 0.9 s. After the site's loss, waits were normal in 15 s. |
+
+So the old rule of 4 cores for a replica does not hold at this rate. With the machine's own counters showing 3.2 of 4 cores busy, I first
+suspected the client's connections and the agents' throttle. The scheduler's statistics for the leader's thread settled it.
+
+**Probing at half the pace lost** (03133714). One of the two cells ran it beside the other, at the same rate. Its leader sent 16% fewer
+packets, but kept 5.0 cores busy against 4.6, on another host, and its median wait was about 220 ms against 140. It was not tried with every cell
+loaded, where agents might gain. Fewer packets for each probe, as by gathering a site's echoes, has not been tried.
+
+The one change kept is in the load. Over a WAN, each share warmed up with a window of the whole estate's second, so a slow start built a backlog
+of 102,000 in one cell. It now has its own part of that.

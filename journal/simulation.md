@@ -158,11 +158,86 @@ The check now allows that only for the whole loan, 60 s or more after the owner 
 | `testing/spin/check --full loans` | 2 | 3 | 3 | 36,714,134 |
 | likewise, `terms.pml` for a quota | 1 | 2 | | 74,993,417 |
 
-## Two seeds that still fail
+## Two checks that were wrong
 
-`simulate --first 9200001 --seeds 100000` at 0deb2b9d, the first such run with guarantees and budgets in the estates, fails on two. Neither is fixed.
+Each was mended in a commit of its own. With only those two changes, both seeds pass on 00a83f6.
 
-- 9224101, `NeverOverbooked`. An admission that was proposed just before its cell stopped for 94 s is committed when the cell returns, 3 s after the owner wrote the loan off. Its holder
-  has been promised nothing, and the check means to leave such an admission out. But it learns an admission's claims only after it has judged the event, so it counts this one. The fault
-  seems to be the check's. The seed has not been run with that mended, so what the holder is then told has not been seen.
-- 9247399, `AllCapacityReturns`. After all faults, the query that takes a whole site is refused as `unreachable`. Not examined.
+| seed | what the check got wrong | now |
+| --- | --- | --- |
+| 9224101 | An admission was committed 3 s after its loan was written off, and its holder was promised nothing. `NeverOverbooked` means to leave that out, but learned its claims only after it had judged the event. | It takes the owners from the topology under which the query was admitted. The rule is the same. |
+| 31000520 | `EveryQueryEnds` waited for a cell that was fenced by mistake to take its new sites into use. No other cell listens to it, so they could never settle. | Such a cell must only end its leases. The others are held to all that they were. |
+
+The second had hidden a fault: that cell had made a version after logging its own fence, and told the operator that it was in force. `OneConfigPerVersion` now forbids that.
+
+## Checking from the holders' side
+
+100,000 seeds had passed on 00a83f6, and then five faults were found by hand. The checks had again shared the code's assumptions.
+
+| fault | why no seed found it | change |
+| --- | --- | --- |
+| A site that moves on after a fence is withheld for a day. | The operator always gave `--leases-end-in`, and every move came in the first 25 s. | `Handovers`: chains of moves and fences, with the default wherever the former owners run. |
+| A replaced query's room is given away while its holder runs on. | The checks took a release for the end of use, and a client asked until it had its answer. | `Holders` follows the answers that are delivered. Some clients ask once. |
+| `may_run` with no time promised | The checks counted only promised time. | `HoldersFit` forbids it. |
+| A lease is lost when its owner pauses and its own cell elects a leader. | Nothing required a renewal to succeed. | `LeasesOutliveASilence` |
+| A fenced cell's spending is spent again. | `TenantPromisesKept` needed a fixed topology, so no random seed ran it. | It follows the versions, and tenants spend through every cell. |
+
+"Heard" could have meant that a leader has sent the answer. That is easier to build to, but answers get lost, so it means that one was delivered, or that the
+client has renewed or completed the new query.
+
+The new simulation, compiled against 00a83f6's jars, on seeds 1 to 2,000. A seed stops at its first failure.
+
+| failure | seeds | first | without `ShrinkingIsAdmitted`, which fails earlier in the same episodes |
+| --- | --- | --- | --- |
+| A moved resource stays withheld. | 24 | 34 | 44 |
+| Holders may use more than a resource has, or some of a guarantee. | 26 | 161 | 26 |
+| `may_run` with no time | 109 | 14 | 111 |
+| A holder has to stop while an owner is silent. | 11 | 434 | 11 |
+| A budget is passed. | 2 | 1413 | 15 |
+| A query cannot shrink at a site that has moved. | 75 | 12 | |
+
+In the last column's run, each withheld resource followed a fence and a move with the default wait, and each passed budget a fence. 20 of the overlaps name a query that was
+replaced. Of the other six I read one, where a lower capacity came into force between a replacement's release and its admission.
+
+`ShrinkingIsAdmitted` was written afterwards, knowing of the fault that it finds. So were the other changes: this shows that the checks can see these kinds, not that they
+would have found them unprompted. No random seed asks that a budget, a quota or a guarantee stays usable while a cell is away. The fault tests `paused-budget`, `cut-quota` and `paused-pool` do.
+
+A replaced query's room is kept only from feature level 2, since replicas of both releases must apply a log alike. So the operator raises the level before each episode. Budgets are not
+checked in a seed once a leader's date has been over 30 s wrong. `may_run` has no planted bug, since a record works it out from `remaining_s`.
+
+Seeds 1 to 3,500 and 100,001 to 104,000 on the rebuilt loans gave three failures, all the checks' own. In 101663 the whole of a site was asked for while a replaced query still held its room,
+so `EveryQueryEnds` now waits for those too, within the same 200 s. In 100553 a date went back over midnight, and the ledger rightly kept a bill for the later day. Seed 2567 stayed at level 1 for two months, where a fence has no date and so never frees a budget. A real cluster raises its level within a minute, and
+now the operator does so first.
+
+The audit booked a replacement wholly with a moved site's new owner, since no event says what it keeps with the old one. It now books that part with neither.
+
+My first `ReleasedOnce` wanted old bills gone two minutes after their period. 9 of 1,000 seeds failed it wrongly: in the first minute of any period the ledger keeps all earlier bills, however old.
+
+## Floors and spare
+
+Spare is in no log, so no account can check it. The sites' real protocol (`SiteSpare`, `SpeedDesk`) therefore runs on the simulated network, fed by the leaders' real probes, and
+is judged by the speeds that reach holders. Only every third seed has deadlines, drawn with dice of their own, so the other seeds are what they were. Such a seed takes a third more
+CPU (223 s against 169 s for 600 seeds, on a crowded machine).
+
+"Over capacity for no longer than 3 s" is not the rule, since a stream of admissions may keep a site over for longer, each for a moment. `SpeedSamples` takes each holder's lowest speed
+in the last 3 s, and those must fit. The live scenario `spare` uses the same class.
+
+Deadlines on the usual traffic tested little. 300 seeds had 22 floors between 0 and 1, since a tenant needs eight runs at one leader, and most queries ended within the 3 s.
+So each such seed now begins with short runs, and has long queries that contest a few sites and links: 1,200 seeds then had 1,694 such floors, and 13,891 admissions on spare alone.
+
+The first 700 seeds gave two failures, both the checks' own. In 577 a script's query had its tenant's default deadline, and rightly waited longer than `EveryQueryEnds` allows. That limit
+stays: clients cancel what may wait long, and the operator takes the defaults away before the scripts. In 967 a site of 4 cores was 99.89% full, because needs are rounded up to millicores.
+Later, 201799 sent deadlines at feature level 1, because the script had asked for the rise while another change was still spreading. It now waits for calm first.
+
+Two planted bugs were caught only after many seeds: an answer that holds five times too long, and a query that keeps spare which it cannot use. Holders nearly always had a fresh answer, and
+few queries had two contested resources. Now holders stop calling for up to 10 s, and three resources are contested. Of 90 seeds, 5 catch the first bug and 17 the second.
+
+I expected a fault where a borrower's report goes stale after 3 s and the owner's older figure takes its place. There is none, because an owner counts a silent borrower's whole loan as used.
+`SpeedsFit` counts a floor from the next report that reaches the site, as the docs do. Counting from the admission instead passed 900 seeds too, so a lost report is rare, but nothing rules it out.
+
+## Two faults that came with deadlines
+
+Of 90,000 seeds from 61000001, 61073312 failed `PlansNeverFail`. A waiting replacement's hold was planned as if the running queries had ended, and then again as if the replaced one had,
+so a site seemed to have more free than its capacity, and a price overflowed. Free room is now never above the capacity. The other fault was found by reading, since no seed sets `admission_usd`:
+the largest value at the largest worth gave a cap on the bill that is out of range, and the leader threw.
+
+On e282304e, with slow disks, starved nodes and TCP's stalls among the faults, 100,000 seeds from 74000001 passed.

@@ -1,5 +1,7 @@
 # Storing decisions for ever
 
+[A later entry](packed-history.md) replaced the values for each event, and the way into the index.
+
 ## The problem
 
 Every new ID must be looked up among all earlier ones, twice on the leader, at 30,000 a second. The heap must not grow

@@ -45,7 +45,8 @@ Twelve sites, three cells, emulated WAN, two agents a site, 20 queries a second 
 
 The aim for one cell was 30,000 decisions a second by batch, and 10,000 by single requests. `FrontBenchmark` submits
 tiny one-site queries through agents, completes each, and checks that every op got a record. So these figures test the
-transport and the log, and say little about the planner.
+transport and the log, and say little about the planner. They and the command are those of the first release:
+[front.md](front.md) has today's.
 
 ```sh
 ./mvnw -q -Dquick -DskipTests -pl cli -am package

@@ -85,6 +85,9 @@ tests:
       - {series: 'tollgate_refused_files{node="b"}', values: 0x70}
       - {series: 'tollgate_replica_damaged{node="a"}', values: 1x70}
       - {series: 'tollgate_replica_damaged{node="b"}', values: 0x60 1x9}
+      - {series: 'tollgate_replica_slow{node="a"}', values: 1x70}
+      - {series: 'tollgate_starved{node="a"}', values: 0x70}
+      - {series: 'tollgate_starved{node="b"}', values: 0x60 1x9}
       - {series: 'tollgate_certificate_expiry_seconds{node="a"}', values: 2000000x70}
       - {series: 'tollgate_certificate_expiry_seconds{node="b"}', values: 3000000x70}
       - {series: 'tollgate_disk_free_bytes{node="a"}', values: 10x70}
@@ -102,6 +105,7 @@ tests:
           - {labels: '{alertname="TollgateNotDraining", resource="fra"}', value: 1}
           - {labels: '{alertname="TollgateFileRefused", node="a"}', value: 1}
           - {labels: '{alertname="TollgateReplicaDamaged", node="a"}', value: 1}
+          - {labels: '{alertname="TollgateNodeSlow", node="a"}', value: 1}
           - {labels: '{alertname="TollgateCertificateExpiring", node="a"}', value: 1}
           - {labels: '{alertname="TollgateDiskFilling", node="a"}', value: 1}
           - {labels: '{alertname="TollgateHeapFull", node="a"}', value: 1}

@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has a damaged file that it has not been able to replace. Check its disk."
 
+      - alert: TollgateNodeSlow
+        expr: max by (node) ({__name__=~"tollgate_replica_slow|tollgate_starved"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has a slow disk, or gets too little of a processor. Check its host."
+
       - alert: TollgateCertificateExpiring
         expr: min by (node) (tollgate_certificate_expiry_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

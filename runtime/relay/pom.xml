@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tollgate-relay</artifactId>
-  <description>Carries the bytes of an admitted query along its route, at its reserved rate.</description>
+  <description>Carries the bytes of an admitted query along its route, at its floor and with what others leave.</description>
 
   <dependencies>
     <dependency>
@@ -17,9 +17,28 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.tollgate</groupId>
+      <artifactId>tollgate-spare</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- As under systemd, where a relay has no locale. -->
+          <environmentVariables>
+            <LC_ALL>C</LC_ALL>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -139,6 +139,17 @@ def test_a_query_waits_for_room(client: Client) -> None:
         assert lease_state(client, first) == "completed"
 
 
+def test_a_query_on_spare_alone_waits_in_pace_until_its_site_falls_free(client: Client, nodes: Nodes) -> None:
+    blocker: Query = {**query(cores=100), "max_wait_s": 30}
+    assert client.submit(blocker).may_run
+    follower = Client([node["url"] for node in nodes], follow_speeds=True)
+    with follower.reserve({**query(cores=50), "finish_within_s": 180, "max_wait_s": 0.5}) as reservation:
+        assert (reservation.placement.floor, reservation.speed.cores) == (0, {"fra": 0})
+        client.complete(blocker["id"])
+        reservation.pace()
+    assert lease_state(client, {**blocker, "id": reservation.id}) == "completed"
+
+
 def test_the_holder_hears_of_a_cancellation(client: Client) -> None:
     asked = query(lease_s=3)
     reasons: list[str] = []

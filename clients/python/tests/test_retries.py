@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
@@ -19,18 +20,35 @@ Script = Callable[..., tuple[str, Asked]]
 def scripted() -> Iterator[Script]:
     """Starts a node that answers with the given statuses, and then with the last one for ever."""
 
-    def start(statuses: list[int], delay_s: float = 0) -> tuple[str, Asked]:
+    def start(
+        statuses: list[int],
+        delay_s: float = 0,
+        refuses: Callable[[float], bool] = lambda _: False,
+        starved: bool = False,
+    ) -> tuple[str, Asked]:
         asked: Asked = []
 
         class Handler(BaseHTTPRequestHandler):
+            def do_PUT(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                if refuses(float(parse_qs(urlsplit(self.path).query).get("waited_s", ["0"])[0])):
+                    self.answer(400, "waited_s: is not a parameter of this path.")
+                else:
+                    self.do_GET()
+
             def do_GET(self) -> None:
                 asked.append((time.monotonic(), self.headers["Authorization"]))
                 time.sleep(delay_s)
-                self.send_response(statuses[min(len(asked), len(statuses)) - 1])
+                self.answer(statuses[min(len(asked), len(statuses)) - 1], "Busy.")
+
+            def answer(self, status: int, detail: str) -> None:
+                self.send_response(status)
                 self.send_header("Content-Type", "application/json")
                 self.send_header("Retry-After", "1")
+                if starved:
+                    self.send_header("Tollgate-Starved", "true")
                 self.end_headers()
-                self.wfile.write(json.dumps({"id": "q", "decision": "reject", "detail": "Busy."}).encode())
+                self.wfile.write(json.dumps({"id": "q", "decision": "reject", "detail": detail}).encode())
 
         server = servers.enter_context(HTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -52,6 +70,32 @@ def test_two_nodes_that_are_slow_to_fail_do_not_keep_a_call_from_a_third(scripte
     nodes = [scripted([503], 1.2), scripted([503], 1.2), scripted([200])]
     assert Client([url for url, _ in nodes]).get("q") is not None
     assert [len(asked) for _, asked in nodes] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("knows_waited_s", [True, False])
+def test_a_repeated_submit_says_how_long_it_has_waited(scripted: Script, knows_waited_s: bool) -> None:
+    told: list[float] = []
+
+    def refuses(waited_s: float) -> bool:
+        told.append(waited_s)
+        return waited_s > 0 and not knows_waited_s
+
+    urls = [scripted([202, 503], 0.3)[0], scripted([200], refuses=refuses)[0]]
+    started_at = time.monotonic()
+    assert Client(urls).submit({"id": "q", "duration_s": 1, "inputs": []}).id == "q"
+    assert 0.6 <= told[0] <= time.monotonic() - started_at + 0.001
+    assert told[1:] == ([] if knows_waited_s else [0])
+
+
+@pytest.mark.parametrize(("second_starved", "calls"), [(False, [1, 3]), (True, [3, 1])])
+def test_a_starved_node_is_passed_over_unless_the_others_are_no_better(
+    scripted: Script, second_starved: bool, calls: list[int]
+) -> None:
+    nodes = [scripted([200], starved=True), scripted([200], starved=second_starved)]
+    client = Client([url for url, _ in nodes])
+    for _ in range(4):
+        client.get("q")
+    assert [len(asked) for _, asked in nodes] == calls
 
 
 def test_patience_ends_with_the_last_cause(scripted: Script) -> None:

@@ -1,8 +1,8 @@
 """A client for Tollgate, which decides whether an analytics query runs, and where."""
 
 from .client import Client
-from .errors import Conflict, LeaseLost, NotAdmitted, Refused, TollgateError, Unavailable
-from .model import Actual, Blocker, Input, Part, Placement, Query, Record
+from .errors import Conflict, GaveUp, LeaseLost, NotAdmitted, Refused, TollgateError, Unavailable
+from .model import Actual, Blocker, Deadline, Input, Part, Placement, Query, Record, Speed
 from .reservation import Reservation
 
 __all__ = [
@@ -10,6 +10,8 @@ __all__ = [
     "Blocker",
     "Client",
     "Conflict",
+    "Deadline",
+    "GaveUp",
     "Input",
     "LeaseLost",
     "NotAdmitted",
@@ -19,6 +21,7 @@ __all__ = [
     "Record",
     "Refused",
     "Reservation",
+    "Speed",
     "TollgateError",
     "Unavailable",
 ]

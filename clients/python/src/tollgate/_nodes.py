@@ -18,10 +18,14 @@ from .errors import Refused, Unavailable
 ANSWER_WITHIN_S = 1.0
 SOCKET_TIMEOUT_S = 3.0
 SHUN_S = 5.0
+# How long a node that is starved of processor time counts as having stalled every call once.
+STARVED_S = 30.0
 # Two nodes that each take this long to fail could pass a call to and fro, while a third is sound.
 STALL_S = 0.5
 FIRST_PAUSE_S = 0.025
 LONGEST_PAUSE_S = 0.8
+# A floor allows for more than this, so a shorter wait is not worth telling.
+BRIEF_WAIT_S = 0.1
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,7 @@ class Node:
         if token and self.url.scheme == "http" and not _is_loopback(self.url.hostname):
             raise ValueError(f"{url} would send the token unencrypted. Use https.")
         self.shunned_until = 0.0
+        self.starved_until = 0.0
         self.untrusted = False
         self._tls = tls
         self._idle: list[http.client.HTTPConnection] = []
@@ -65,6 +70,8 @@ class Node:
                 response = connection.getresponse()
                 retry_after = response.getheader("Retry-After", "")
                 self.untrusted = False
+                if response.getheader("Tollgate-Starved"):
+                    self.starved_until = time.monotonic() + STARVED_S
                 return Reply(
                     response.status, _parse(response), sent_at, int(retry_after) if retry_after.isdecimal() else 0
                 )
@@ -110,8 +117,11 @@ class Nodes:
         tls = ssl.create_default_context(cafile=ca_file)
         self._nodes = [Node(url, token, tls) for url in urls]
 
-    def call(self, method: str, path: str, body: object, deadline: float) -> Reply:
-        """Retries until a reply says something about the outcome. The deadline is by `time.monotonic`."""
+    def call(self, method: str, path: str, body: object, deadline: float, submitted_at: float | None = None) -> Reply:
+        """Retries until a reply says something about the outcome. Times are by `time.monotonic`.
+
+        With `submitted_at`, each request says how long the query has waited, which a new leader cannot know.
+        """
         payload = None if body is None else json.dumps(body, allow_nan=False).encode()
         barred_until = dict.fromkeys(self._nodes, 0.0)
         stalls = dict.fromkeys(self._nodes, 0)
@@ -122,7 +132,13 @@ class Nodes:
             # One silent node must leave time to try another.
             timeout_s = min(SOCKET_TIMEOUT_S, max(0.25, (deadline - time.monotonic()) / 2))
             within_s = timeout_s * ANSWER_WITHIN_S / SOCKET_TIMEOUT_S
-            reply = node.ask(method, f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}", payload, timeout_s)
+            target = f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}"
+            waited_s = 0 if submitted_at is None else time.monotonic() - submitted_at
+            told = f"&waited_s={waited_s:.3f}" if waited_s > BRIEF_WAIT_S else ""
+            reply = node.ask(method, target + told, payload, timeout_s)
+            if told and reply.status == 400 and reply.detail.startswith("waited_s:"):
+                # The node is of an earlier release.
+                reply = node.ask(method, target, payload, timeout_s)
             if not reply.inconclusive:
                 return reply
             now = time.monotonic()
@@ -143,7 +159,12 @@ class Nodes:
     def _choose(self, barred_until: dict[Node, float], stalls: dict[Node, int]) -> Node:
         now = time.monotonic()
         return min(
-            self._nodes, key=lambda node: (max(now, barred_until[node]), max(now, node.shunned_until), stalls[node])
+            self._nodes,
+            key=lambda node: (
+                max(now, barred_until[node]),
+                max(now, node.shunned_until),
+                stalls[node] + (now < node.starved_until),
+            ),
         )
 
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypedDict
 
 
@@ -38,6 +38,7 @@ class Query(_RequiredQuery, total=False):
     compute_sites: list[str]
     single_site: bool
     replaces: str
+    finish_within_s: float
 
 
 class Actual(TypedDict, total=False):
@@ -46,6 +47,7 @@ class Actual(TypedDict, total=False):
     gb: float
     core_s: float
     link_bytes: dict[str, int]
+    full_speed_s: float
 
 
 @dataclass(frozen=True)
@@ -60,11 +62,23 @@ class Part:
 
 
 @dataclass(frozen=True)
+class Deadline:
+    """The query's own or its tenant's default, and the least time that it is likely to need at full speed."""
+
+    finish_within_s: float
+    shortest_s: float
+
+
+@dataclass(frozen=True)
 class Placement:
+    """`floor` is the speed that is reserved, from 0 to 1. It is under 1 only with a deadline."""
+
     parts: list[Part]
     millicores: dict[str, int]
     kbps: dict[str, int]
     usd: float
+    floor: float = 1
+    deadline: Deadline | None = None
 
     @property
     def sites(self) -> list[str]:
@@ -74,7 +88,23 @@ class Placement:
     @staticmethod
     def from_json(body: dict[str, Any]) -> Placement:
         parts = [Part(p["input"], p["share"], p["site"], p["route"], p["result_route"]) for p in body["parts"]]
-        return Placement(parts, body["reserved"]["millicores"], body["reserved"]["kbps"], body["usd"])
+        reserved, terms = body["reserved"], body.get("deadline")
+        deadline = Deadline(terms["finish_within_s"], terms["shortest_s"]) if terms else None
+        return Placement(parts, reserved["millicores"], reserved["kbps"], body["usd"], body.get("floor", 1), deadline)
+
+
+@dataclass(frozen=True)
+class Speed:
+    """A fraction of full speed, the cores that this allows at each site, and the site or link that slows it."""
+
+    speed: float
+    cores: dict[str, float]
+    limited_by: str | None
+    valid_s: float = field(default=0, compare=False)
+
+    @staticmethod
+    def from_json(body: dict[str, Any]) -> Speed:
+        return Speed(body["speed"], body["cores"], body.get("limited_by"), body["valid_s"])
 
 
 @dataclass(frozen=True)
@@ -107,9 +137,14 @@ class Record:
     json: dict[str, Any]
 
     @property
-    def may_run(self) -> bool:
-        """Whether the lease was held when the cluster answered."""
+    def held(self) -> bool:
+        """Whether the lease had not ended when the cluster answered."""
         return self.lease_state == "held"
+
+    @property
+    def may_run(self) -> bool:
+        """Whether the cluster promised any time when it answered."""
+        return self.held and self.remaining_s > 0
 
     @property
     def down(self) -> list[str]:

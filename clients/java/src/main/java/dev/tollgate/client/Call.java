@@ -1,11 +1,15 @@
 package dev.tollgate.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
+import dev.tollgate.model.TenantLimit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +23,7 @@ final class Call {
     enum Pace {
         RENEWAL(2),
         HEALTH(0),
+        SPEED(1),
         QUICK(3),
         DECISION(5),
         /** Is soon told that it waits, so that it does not keep a connection from newer calls. */
@@ -39,9 +44,18 @@ final class Call {
             Op op,
             @Nullable String id,
             @Nullable Query query,
-            @Nullable Actual actual) {}
+            @Nullable Actual actual,
+            @Nullable Double waitedS) {
+        Operation(Op op, @Nullable String id, @Nullable Query query, @Nullable Actual actual) {
+            this(op, id, query, actual, null);
+        }
+    }
 
     static final List<Pace> PACES = List.of(Pace.values());
+    /** A floor allows for more than this, so a shorter wait is not worth telling. */
+    private static final long BRIEF_WAIT_US = 100_000;
+
+    private static final TenantLimit NO_DEFAULTS = new TenantLimit(TenantLimit.OTHERS, null, null, null);
 
     Pace pace;
     final Class<?> replyType;
@@ -56,7 +70,14 @@ final class Call {
     private @Nullable Map<NodeState, Long> barredUntilUs;
     private @Nullable Map<NodeState, Integer> stalls;
     long sentUs;
+    /** When a node last said that the query waits. */
+    long waitingAtUs;
+
     int failures;
+    /** A node of an earlier release has refused {@code waited_s}, so the next attempt leaves it out. */
+    private boolean omitsWait;
+
+    private boolean toldWait;
 
     private Call(Pace pace, Class<?> type, String id, @Nullable Operation operation, @Nullable HttpRequest document) {
         this.pace = pace;
@@ -67,7 +88,7 @@ final class Call {
     }
 
     static Call submit(Query query) {
-        Pace pace = query.maxWaitS() > 0 ? Pace.MAY_WAIT : Pace.DECISION;
+        Pace pace = longestWaitS(query) > 0 ? Pace.MAY_WAIT : Pace.DECISION;
         return new Call(pace, QueryRecord.class, query.id(), new Operation(Op.SUBMIT, null, query, null), null);
     }
 
@@ -76,8 +97,17 @@ final class Call {
         return new Call(pace, QueryRecord.class, QueryId.check(id), new Operation(op, id, null, actual), null);
     }
 
+    static Call speed(String id) {
+        return new Call(Pace.SPEED, Speed.class, id, new Operation(Op.SPEED, id, null, null), null);
+    }
+
     static Call document(HttpRequest request, Class<?> type) {
         return new Call(Pace.DOCUMENT, type, "", null, request);
+    }
+
+    /** By the query's own terms. Its tenant's defaults may let it wait longer. */
+    private static double longestWaitS(Query query) {
+        return NO_DEFAULTS.longestWaitS(query);
     }
 
     @Nullable
@@ -88,7 +118,22 @@ final class Call {
     /** When the cluster should have answered, had nothing gone wrong. */
     long dueUs() {
         Query query = query();
-        return startedUs + (query == null ? 0 : (long) (query.maxWaitS() * 1e6));
+        return startedUs + (query == null ? 0 : (long) (longestWaitS(query) * 1e6));
+    }
+
+    /** The operation as it is to leave now. A submit says how long it has waited, which a new leader cannot know. */
+    Operation leaving() {
+        Operation asked = requireNonNull(operation);
+        long waitedUs = asked.query() == null || omitsWait ? 0 : ClientClock.micros() - startedUs;
+        omitsWait = false;
+        toldWait = waitedUs > BRIEF_WAIT_US;
+        return toldWait ? new Operation(Op.SUBMIT, null, asked.query(), null, Math.rint(waitedUs / 1e3) / 1e3) : asked;
+    }
+
+    /** Whether the reply only says that its node does not know {@code waited_s}. The call should then go again. */
+    boolean dropsWaitAfter(Reply reply) {
+        omitsWait = toldWait && reply.status() == 400 && reply.detail().startsWith("waited_s:");
+        return omitsWait;
     }
 
     /** The call as a request of its own. Null for the IDs "." and "..", which a path cannot carry. */
@@ -102,7 +147,9 @@ final class Call {
         Query query = operation.query();
         Actual actual = operation.actual();
         if (query != null) {
-            return new HttpRequest("PUT", path + timeout, Json.bytes(query));
+            Double waitedS = leaving().waitedS();
+            return new HttpRequest(
+                    "PUT", path + timeout + (waitedS == null ? "" : "&waited_s=" + waitedS), Json.bytes(query));
         } else if (operation.op() == Op.GET) {
             return HttpRequest.get(path + timeout);
         }

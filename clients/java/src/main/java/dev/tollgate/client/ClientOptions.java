@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param urls nodes in order of preference, the nearest first
  * @param authority a PEM file of the authorities to trust; null for the JDK's own
- * @param patience how long a call is retried, beyond a query's {@code max_wait_s}
- * @param recorder is told of every request about an ID and of its reply, on the client's thread
+ * @param patience how long a call is retried, beyond the time that its query waits for room
+ * @param recorder is told of every request about an ID, except for its speed, and of the reply, on the client's thread
  * @param retryBusy false: a submit that gets 429 at its first attempt fails with that status
+ * @param followSpeeds the program promises to keep each reservation's work to {@link Reservation#speed}
  */
 public record ClientOptions(
         List<URI> urls,
@@ -26,7 +27,8 @@ public record ClientOptions(
         Duration patience,
         Consumer<Exchange> recorder,
         Batching batching,
-        boolean retryBusy) {
+        boolean retryBusy,
+        boolean followSpeeds) {
     /** The cure for a malformed address. */
     public static final String URL_FORM =
             "Write it as https://HOST:PORT, or http://127.0.0.1:PORT for a local cluster.";
@@ -54,7 +56,8 @@ public record ClientOptions(
     }
 
     public static ClientOptions of(List<URI> urls) {
-        return new ClientOptions(urls, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true);
+        return new ClientOptions(
+                urls, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true, false);
     }
 
     public static ClientOptions of(String url) {
@@ -62,31 +65,35 @@ public record ClientOptions(
     }
 
     public ClientOptions withUrls(List<URI> other) {
-        return new ClientOptions(other, token, authority, patience, recorder, batching, retryBusy);
+        return new ClientOptions(other, token, authority, patience, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withToken(@Nullable String other) {
-        return new ClientOptions(urls, other, authority, patience, recorder, batching, retryBusy);
+        return new ClientOptions(urls, other, authority, patience, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withAuthority(@Nullable Path other) {
-        return new ClientOptions(urls, token, other, patience, recorder, batching, retryBusy);
+        return new ClientOptions(urls, token, other, patience, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withPatience(Duration other) {
-        return new ClientOptions(urls, token, authority, other, recorder, batching, retryBusy);
+        return new ClientOptions(urls, token, authority, other, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withRecorder(Consumer<Exchange> other) {
-        return new ClientOptions(urls, token, authority, patience, other, batching, retryBusy);
+        return new ClientOptions(urls, token, authority, patience, other, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withBatching(Batching other) {
-        return new ClientOptions(urls, token, authority, patience, recorder, other, retryBusy);
+        return new ClientOptions(urls, token, authority, patience, recorder, other, retryBusy, followSpeeds);
     }
 
     public ClientOptions withRetryBusy(boolean other) {
-        return new ClientOptions(urls, token, authority, patience, recorder, batching, other);
+        return new ClientOptions(urls, token, authority, patience, recorder, batching, other, followSpeeds);
+    }
+
+    public ClientOptions withFollowSpeeds(boolean other) {
+        return new ClientOptions(urls, token, authority, patience, recorder, batching, retryBusy, other);
     }
 
     /** Leaves the token out, so that it reaches no log. */

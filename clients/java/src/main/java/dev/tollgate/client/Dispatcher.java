@@ -22,7 +22,7 @@ final class Dispatcher {
     private static final long AVOID_US = 250_000;
     /** Two nodes that each take this long to fail could pass a call to and fro, while a third is sound. */
     private static final long STALL_US = 500_000;
-    /** A submit that is pending this long after its max_wait_s tries another node. */
+    /** A submit that is pending this long after it was due tries another node. */
     private static final long OVERDUE_US = 5_000_000;
 
     /** The site stands for the ID's home, so that a cell that is down holds up no other cell's calls. */
@@ -35,6 +35,7 @@ final class Dispatcher {
     private final List<NodeState> nodes;
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
     private final Set<Call> open = new HashSet<>();
+    private long answeredUs = Long.MIN_VALUE;
     private boolean closed;
 
     Dispatcher(Context context, ClientOptions options) {
@@ -44,7 +45,8 @@ final class Dispatcher {
         nodes = options.urls().stream()
                 .map(url -> new NodeState(url, transport))
                 .toList();
-        context.owner().setPeriodic(WATCH_MS, timer -> nodes.forEach(node -> node.watch(ClientClock.micros())));
+        context.owner()
+                .setPeriodic(WATCH_MS, timer -> nodes.forEach(node -> node.watch(ClientClock.micros(), answeredUs)));
     }
 
     void start(Call call) {
@@ -93,28 +95,39 @@ final class Dispatcher {
         NodeState best = null;
         for (NodeState node : nodes) {
             if (node.up() && call.barredUntilUs(node) <= nowUs) {
-                if (call.stallsAt(node) == 0) {
+                if (stalls(call, node, nowUs) == 0) {
                     return node;
                 }
-                best = best == null || call.stallsAt(node) < call.stallsAt(best) ? node : best;
+                best = best == null || stalls(call, node, nowUs) < stalls(call, best, nowUs) ? node : best;
             }
         }
         return best != null ? best : Collections.min(nodes, Comparator.comparingLong(call::barredUntilUs));
     }
 
+    /** A node that is starved of processor time counts as having stalled every call once. */
+    private static int stalls(Call call, NodeState node, long nowUs) {
+        return call.stallsAt(node) + (node.starved(nowUs) ? 1 : 0);
+    }
+
     private void replied(NodeState node, Call call, Reply reply) {
         long nowUs = ClientClock.micros();
+        if (call.dropsWaitAfter(reply)) {
+            sendLater(call, 0);
+            return;
+        }
         record(node, call, reply, nowUs);
         if (reply.status() == 429) {
             node.answeredOverloaded(nowUs);
         }
         boolean waiting = reply.status() == 202 && call.query() != null;
+        call.waitingAtUs = waiting ? nowUs : call.waitingAtUs;
         if (waiting && nowUs < call.dueUs() + OVERDUE_US) {
             call.pace = Call.Pace.WAITING;
             sendLater(call, call.sentUs + FIRST_PAUSE_US - nowUs);
         } else if (waiting || (reply.inconclusive() && !shed(call, reply))) {
             retry(node, call, reply, nowUs);
         } else {
+            answeredUs = nowUs;
             open.remove(call);
             call.answer.complete(reply);
         }
@@ -136,7 +149,10 @@ final class Dispatcher {
             call.stalledAt(node);
         }
         long soonestUs = Math.max(nowUs + pauseUs, call.barredUntilUs(choose(call, nowUs)));
-        if (soonestUs > call.dueUs() + options.patience().toMillis() * 1000
+        // Only the cluster knows how long a tenant's defaults let a query wait, so its word that one waits is an
+        // answer.
+        long patientFromUs = Math.max(call.dueUs(), call.waitingAtUs + LONGEST_PAUSE_US);
+        if (soonestUs > patientFromUs + options.patience().toMillis() * 1000
                 || nodes.stream().allMatch(NodeState::untrusted)) {
             fail(call, "No node gave an answer. The last one tried was " + node.url + ": " + reply.detail());
         } else {
@@ -161,7 +177,7 @@ final class Dispatcher {
     }
 
     private void record(NodeState node, Call call, Reply reply, long nowUs) {
-        if (call.operation != null) {
+        if (call.operation != null && call.pace != Call.Pace.SPEED) {
             options.recorder()
                     .accept(new Exchange(
                             call.operation.op(),

@@ -37,6 +37,11 @@ final class Flight {
                 .onComplete(done -> abandon("the reply left the call out"), this::failed);
     }
 
+    /** Those whose answers are not here yet, though they do not wait for room. */
+    int dueCalls() {
+        return calls.get(0).pace == Call.Pace.WAITING ? 0 : calls.size() - replied.cardinality();
+    }
+
     private void failed(Throwable fault) {
         if (!landed) {
             String why = node.failed(fault);
@@ -46,10 +51,13 @@ final class Flight {
 
     private Future<?> read(HttpClientResponse response, boolean batch) {
         node.heard();
+        if (response.getHeader("Tollgate-Starved") != null) {
+            node.saidItIsStarved(ClientClock.micros());
+        }
         if (!batch || response.statusCode() != 200) {
             return response.body().map(body -> replyToAll(response, body.getBytes()));
         }
-        BatchReplies results = new BatchReplies(this::reply);
+        BatchReplies results = new BatchReplies(calls.get(0).replyType, this::reply);
         if (String.valueOf(response.getHeader("Content-Type")).startsWith(Transport.STREAMED)) {
             response.handler(piece -> readLines(results, piece.getBytes()));
             return response.end();

@@ -1,5 +1,6 @@
 package dev.tollgate.client;
 
+import dev.tollgate.model.Holder;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -7,11 +8,17 @@ import java.util.Map;
 final class HolderNames {
     private static final int MAX_KEPT = 10_000;
 
+    private final String suffix;
     private final Map<String, String> ofFailedCalls = new LinkedHashMap<>();
+
+    /** A name tells the cluster whether its holder can be slowed. */
+    HolderNames(boolean followSpeeds) {
+        suffix = followSpeeds ? Holder.FOLLOWS_SPEEDS : "";
+    }
 
     synchronized String take(String id) {
         String earlier = ofFailedCalls.remove(id);
-        return earlier != null ? earlier : Tags.fresh().substring(1);
+        return earlier != null ? earlier : Tags.fresh().substring(1) + suffix;
     }
 
     /** The first is kept, since a later call can only have lost to it. */

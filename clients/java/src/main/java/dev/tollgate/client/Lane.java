@@ -1,22 +1,19 @@
 package dev.tollgate.client;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tollgate.formats.Json;
+import dev.tollgate.formats.JsonList;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClientConnection;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls of one pace, for one node and one home site. While few requests are in flight and a connection is free, a call
- * leaves at once. Otherwise calls gather, and leave in one batch.
+ * leaves at once, with any that were made at the same moment. Otherwise calls gather, and leave in one batch.
  */
 final class Lane implements Connections.User {
     private static final int FLIGHTS_PER_MS_OF_GATHERING = 16;
@@ -64,10 +61,9 @@ final class Lane implements Connections.User {
         };
         if (gatherMs > 0) {
             context.owner().setTimer(gatherMs, timer -> node.whenFree(this));
-        } else if (pace == Call.Pace.RENEWAL) {
-            context.runOnContext(turn -> node.whenFree(this));
         } else {
-            node.whenFree(this);
+            // Calls that have been made already, and are queued for this loop, can still join it.
+            context.runOnContext(turn -> node.whenFree(this));
         }
     }
 
@@ -113,18 +109,16 @@ final class Lane implements Connections.User {
     }
 
     private HttpRequest batch(List<Call> calls) {
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        while (!gathered.isEmpty() && calls.size() < MAX_BATCH_OPS && body.size() < MAX_BATCH_BYTES) {
-            Call call = gathered.remove();
-            body.writeBytes(ascii(calls.isEmpty() ? "{\"ops\":[" : ","));
-            body.writeBytes(Json.bytes(requireNonNull(call.operation)));
-            calls.add(call);
-        }
-        body.writeBytes(ascii("]}"));
-        return new HttpRequest("POST", "/v1/batch?timeout_s=" + pace.timeoutS, body.toByteArray());
+        byte[] body = JsonList.write("ops", () -> takeInto(calls), MAX_BATCH_BYTES);
+        return new HttpRequest("POST", "/v1/batch?timeout_s=" + pace.timeoutS, body);
     }
 
-    private static byte[] ascii(String text) {
-        return text.getBytes(StandardCharsets.US_ASCII);
+    private Call.@Nullable Operation takeInto(List<Call> calls) {
+        if (gathered.isEmpty() || calls.size() == MAX_BATCH_OPS) {
+            return null;
+        }
+        Call call = gathered.remove();
+        calls.add(call);
+        return call.leaving();
     }
 }

@@ -3,7 +3,6 @@ package dev.tollgate.client;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.QueryRecord;
 import java.util.HashSet;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -86,10 +85,6 @@ final class LeaseKeeper {
                 reservation.lose(TOO_LATE);
             }
             reservation.update(record, askedUs);
-            if (!record.mayRun() && record.lease() != null) {
-                String state = record.lease().state().name().toLowerCase(Locale.ROOT);
-                reservation.lose("The lease has ended: " + state + ".");
-            }
         }
         if (reservation.kept()) {
             schedule(reservation);

@@ -18,6 +18,15 @@ final class NodeState {
     private static final long LONGEST_CHECK_TIMEOUT_US = 4_000_000;
     private static final long OVERLOAD_MEMORY_US = 10_000_000;
 
+    /** A cell that has lost its leader's site answers again within this. */
+    private static final long ELECTION_US = 3_000_000;
+
+    /** Fewer cost a cell little if they reach it twice. */
+    private static final int MANY_CALLS = 100;
+
+    /** Long, since the only way to learn that it is better is to risk a slow call. */
+    private static final long STARVED_MEMORY_US = 30_000_000;
+
     final URI url;
     private final Transport transport;
     private final Connections connections;
@@ -29,6 +38,7 @@ final class NodeState {
     private long silentSinceUs;
     private long checkedAtUs;
     private long overloadedUntilUs = Long.MIN_VALUE;
+    private long starvedUntilUs = Long.MIN_VALUE;
     private long checkTimeoutUs = FIRST_CHECK_TIMEOUT_US;
 
     NodeState(URI url, Transport transport) {
@@ -79,6 +89,14 @@ final class NodeState {
         overloadedUntilUs = nowUs + OVERLOAD_MEMORY_US;
     }
 
+    void saidItIsStarved(long nowUs) {
+        starvedUntilUs = nowUs + STARVED_MEMORY_US;
+    }
+
+    boolean starved(long nowUs) {
+        return nowUs < starvedUntilUs;
+    }
+
     /** Returns what to tell the caller. */
     String failed(Throwable fault) {
         up = false;
@@ -95,8 +113,8 @@ final class NodeState {
         abandonAll("the client was closed");
     }
 
-    /** Is called many times a second. */
-    void watch(long nowUs) {
+    /** Is called many times a second, with the time of the client's last answer from any node. */
+    void watch(long nowUs, long answeredUs) {
         connections.watch(nowUs);
         if (up && flights.isEmpty() && !connections.anyWaiting()) {
             return;
@@ -109,7 +127,7 @@ final class NodeState {
         if (!checking && quietUs > SILENCE_US) {
             checking = true;
             checkedAtUs = nowUs;
-            connections.whenFree(new HealthCheck());
+            connections.whenFree(new HealthCheck(checkPath(nowUs, answeredUs)));
         } else if (checking && quietUs > checkTimeoutUs) {
             // The check stays open: a late answer brings the node back, with no new connection.
             checkedAtUs = nowUs;
@@ -130,11 +148,13 @@ final class NodeState {
     }
 
     /**
-     * An overloaded cell is slow for every node, and calls that moved would reach it twice. So it is then enough that
-     * the node is alive. A node of an earlier release shows that with a 404.
+     * A cell that is overloaded or electing is slow for every node, and calls that moved would reach it twice. So it is
+     * enough that the node is alive after a 429, and for the length of an election if many calls would move. A node of an earlier release shows that with a 404.
      */
-    private String checkPath(long nowUs) {
-        return up && nowUs < overloadedUntilUs ? "/live" : "/health";
+    private String checkPath(long nowUs, long answeredUs) {
+        boolean sitsOutElection = nowUs < answeredUs + ELECTION_US
+                && flights.stream().mapToInt(Flight::dueCalls).sum() >= MANY_CALLS;
+        return up && (nowUs < overloadedUntilUs || sitsOutElection) ? "/live" : "/health";
     }
 
     private static long bounded(long timeoutUs) {
@@ -142,6 +162,12 @@ final class NodeState {
     }
 
     private final class HealthCheck implements Connections.User {
+        private final String path;
+
+        HealthCheck(String path) {
+            this.path = path;
+        }
+
         @Override
         public Call.Pace pace() {
             return Call.Pace.HEALTH;
@@ -151,7 +177,7 @@ final class NodeState {
         public Future<?> use(HttpClientConnection connection) {
             long sentUs = ClientClock.micros();
             return transport
-                    .send(connection, url, HttpRequest.get(checkPath(sentUs)))
+                    .send(connection, url, HttpRequest.get(path))
                     .compose(response -> response.end().map(response.statusCode()))
                     .andThen(status -> {
                         checking = false;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +23,11 @@ record Reply(int status, @Nullable Object body, String detail, double retryAfter
     }
 
     static Reply read(int status, JsonParser json, Class<?> type, double retryAfterS) {
-        boolean typed = status == 200 || (status == 409 && type == QueryRecord.class);
+        boolean typed = status == 200 || (status == 409 && (type == QueryRecord.class || type == Speed.class));
         try (json) {
             if (typed) {
-                Object body = Json.TOLERANT.readValue(json, type);
+                Class<?> sent = status == 200 ? type : QueryRecord.class;
+                Object body = Json.TOLERANT.readValue(json, sent);
                 return body == null ? none("the reply is empty") : new Reply(status, body, "", 0);
             }
             JsonNode problem = Json.TOLERANT.readValue(json, JsonNode.class);

@@ -1,25 +1,36 @@
 package dev.tollgate.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
+/** A decided query. If it was admitted, the client keeps its lease and its speed until it is ended or lost. */
 public final class Reservation implements AutoCloseable {
     private final TollgateClient client;
     private final boolean own;
     private final CompletableFuture<String> lost = new CompletableFuture<>();
+    private final @Nullable Throttle throttle;
+    /** Null after a restart, when the work so far is unknown. */
+    private final @Nullable Long submittedUs;
+
     private volatile QueryRecord record;
+    private volatile boolean gaveUp;
+    private volatile @Nullable SpeedListener onSpeed;
     private volatile long promisedUntilUs;
     private volatile Consumer<List<String>> onDown = down -> {};
 
@@ -29,26 +40,50 @@ public final class Reservation implements AutoCloseable {
     /** The client's only hold on it, so that an ended reservation does not stay in memory until its renewal is due. */
     final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
 
-    Reservation(TollgateClient client, QueryRecord record, long askedUs) {
-        this(client, record, askedUs, true);
+    /** Only the client's thread uses it. */
+    private static final class SpeedListener {
+        private final Consumer<Speed> listener;
+        private @Nullable Speed told;
+
+        SpeedListener(Consumer<Speed> listener) {
+            this.listener = listener;
+        }
+
+        void tell(Speed speed) {
+            if (told == null || Throttle.differ(told, speed)) {
+                told = speed;
+                call(listener, speed);
+            }
+        }
     }
 
-    private Reservation(TollgateClient client, QueryRecord record, long askedUs, boolean own) {
+    Reservation(TollgateClient client, QueryRecord record, long askedUs, @Nullable Long submittedUs) {
+        this(client, record, askedUs, submittedUs, true);
+    }
+
+    private Reservation(
+            TollgateClient client, QueryRecord record, long askedUs, @Nullable Long submittedUs, boolean own) {
         this.client = client;
         this.own = own;
         this.record = record;
-        update(record, askedUs);
+        this.submittedUs = submittedUs;
+        long nowUs = ClientClock.micros();
+        throttle = record.decision() instanceof Decision.Admission admission
+                        && admission.placement().deadline() != null
+                ? new Throttle(record.id(), admission.placement(), requireNonNullElse(submittedUs, nowUs), nowUs)
+                : null;
+        extendPromise(record, askedUs);
     }
 
     static Reservation ofAnother(TollgateClient client, QueryRecord record) {
-        Reservation reservation = new Reservation(client, record, 0, false);
+        Reservation reservation = new Reservation(client, record, 0, null, false);
         reservation.abandon();
         return reservation;
     }
 
     /** Whether another caller holds the lease. This one may then neither run the work nor end it. */
     public boolean heldByAnother() {
-        return !own && record.mayRun();
+        return !own && record.held();
     }
 
     public String id() {
@@ -96,6 +131,25 @@ public final class Reservation implements AutoCloseable {
     }
 
     /**
+     * How fast the work may run at this moment, from its floor to 1, and the cores that it may use at each site. It says
+     * nothing of the lease, for which see {@link #mayRun}.
+     */
+    public Speed speed() {
+        return throttle != null ? throttle.speed(ClientClock.micros()) : Throttle.floor(id(), placement());
+    }
+
+    /** Sets what is called, on the client's thread, with {@link #speed}: at once, and then whenever it changes. */
+    public void onSpeed(Consumer<Speed> listener) {
+        onSpeed = new SpeedListener(listener);
+        client.onLoop(this::tellSpeed);
+    }
+
+    /** Whether it was {@link #lost} because it had no floor, and was held back until even full speed would be late. */
+    public boolean gaveUp() {
+        return gaveUp;
+    }
+
+    /**
      * Moves, grows or shrinks: reserves {@code next}, which needs a new ID, in place of this query. If that is admitted,
      * this one has ended, and is not reported as lost. If it is rejected, this one is still held.
      */
@@ -104,14 +158,15 @@ public final class Reservation implements AutoCloseable {
             throw new IllegalStateException(id() + " is another holder's.");
         }
         CompletableFuture<Reservation> answer = new CompletableFuture<>();
-        replaced = answer.handle((other, fault) -> fault == null && other.mayRun());
+        replaced = answer.handle((other, fault) -> fault == null && other.record.held());
         var unused = client.reserve(next.withReplaces(id())).whenComplete((other, fault) -> {
             if (fault != null) {
                 answer.completeExceptionally(fault);
                 return;
             }
-            if (other.mayRun()) {
-                abandon();
+            if (other.record.held()) {
+                // The cluster keeps this one's room until it knows that the holder has heard.
+                var unusedCompletion = completeUntimed(null);
             }
             if (!answer.complete(other)) {
                 var unusedCancel = other.cancel();
@@ -120,14 +175,24 @@ public final class Reservation implements AutoCloseable {
         return answer;
     }
 
+    /** For a query with a deadline it also reports {@code full_speed_s}, unless {@code actual} has that. */
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
+        Actual given = requireNonNullElse(actual, new Actual(null, null));
+        return completeUntimed(
+                throttle != null && submittedUs != null && kept() && given.fullSpeedS() == null
+                        ? given.withFullSpeedS(throttle.doneS(ClientClock.micros()))
+                        : actual);
+    }
+
+    /** For work that failed or was cut short, whose time says nothing of how long such work takes. */
+    public CompletableFuture<QueryRecord> completeUntimed(@Nullable Actual actual) {
         whileKept.set(null);
-        return own && record.mayRun() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
+        return own && record.held() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
     }
 
     public CompletableFuture<QueryRecord> cancel() {
         whileKept.set(null);
-        return own && record.mayRun() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
+        return own && record.held() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
@@ -144,7 +209,7 @@ public final class Reservation implements AutoCloseable {
     }
 
     boolean kept() {
-        return whileKept.get() != null && record.mayRun();
+        return whileKept.get() != null && record.held();
     }
 
     long promisedUntilUs() {
@@ -153,15 +218,33 @@ public final class Reservation implements AutoCloseable {
 
     /** Only the client's thread calls it. */
     void update(QueryRecord latest, long askedUs) {
-        if (latest.lease() != null) {
-            promisedUntilUs =
-                    Math.max(promisedUntilUs, askedUs + (long) (latest.lease().remainingS() * 1e6));
-        }
+        extendPromise(latest, askedUs);
         List<String> before = down();
         record = latest;
-        if (latest.mayRun() && !before.equals(down())) {
-            // A listener that throws must not end the renewals.
-            var unused = CompletableFuture.completedFuture(down()).thenAccept(onDown);
+        if (latest.held() && !before.equals(down())) {
+            call(onDown, down());
+        } else if (!latest.held() && latest.lease() != null) {
+            lose("The lease has ended: " + latest.lease().state().name().toLowerCase(Locale.ROOT) + ".");
+        }
+    }
+
+    /** Only a query with a deadline has one. */
+    Throttle throttle() {
+        return requireNonNull(throttle);
+    }
+
+    void tellSpeed() {
+        SpeedListener listener = onSpeed;
+        if (listener != null && kept()) {
+            listener.tell(speed());
+        }
+    }
+
+    void giveUp() {
+        if (whileKept.getAndSet(null) != null) {
+            gaveUp = true;
+            lost.complete("The query gave up: it had only spare capacity, and too little to finish by its deadline.");
+            var unused = cancel();
         }
     }
 
@@ -175,5 +258,17 @@ public final class Reservation implements AutoCloseable {
                 }
             });
         }
+    }
+
+    private void extendPromise(QueryRecord latest, long askedUs) {
+        if (latest.lease() != null) {
+            promisedUntilUs =
+                    Math.max(promisedUntilUs, askedUs + (long) (latest.lease().remainingS() * 1e6));
+        }
+    }
+
+    /** A listener that throws must not end the renewals. */
+    private static <T> void call(Consumer<T> listener, T news) {
+        var unused = CompletableFuture.completedFuture(news).thenAccept(listener);
     }
 }

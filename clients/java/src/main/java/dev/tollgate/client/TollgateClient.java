@@ -10,6 +10,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Home;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TopologyView;
@@ -45,6 +46,8 @@ public final class TollgateClient implements AutoCloseable {
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
 
     private static final int EVENTS_PER_PAGE = 5000;
+    private static final String FOLLOW_SPEEDS =
+            "Set ClientOptions.withFollowSpeeds(true), and keep the work to Reservation.speed().";
 
     /**
      * What a read found.
@@ -59,14 +62,23 @@ public final class TollgateClient implements AutoCloseable {
     private final Context context;
     private final Dispatcher dispatcher;
     private final LeaseKeeper keeper;
-    private final HolderNames holders = new HolderNames();
+    private final SpeedKeeper speeds;
+    private final boolean followSpeeds;
+    private final HolderNames holders;
     private final Homes homes = new Homes(path -> request("GET", path, null, Home.class));
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private TollgateClient(Context context, ClientOptions options) {
         this.context = context;
         dispatcher = new Dispatcher(context, options);
-        keeper = new LeaseKeeper(dispatcher, new Alarms(LOOPS));
+        Alarms alarms = new Alarms(LOOPS);
+        keeper = new LeaseKeeper(dispatcher, alarms);
+        speeds = new SpeedKeeper(dispatcher, alarms);
+        followSpeeds = options.followSpeeds();
+        holders = new HolderNames(followSpeeds);
+        if (followSpeeds) {
+            LOOPS.setPeriodic(SpeedKeeper.PERIOD_MS, timer -> speeds.tick());
+        }
     }
 
     /** Connections are made when calls need them. */
@@ -86,6 +98,7 @@ public final class TollgateClient implements AutoCloseable {
      * one ID, in any process, at most one may run. A call that repeats an unanswered one counts as that call.
      */
     public CompletableFuture<Reservation> reserve(Query query) {
+        requireFollowed(query);
         if (Holder.isNamed(query)) {
             return reserve(query, Holder.unnamed(query), () -> {});
         }
@@ -95,13 +108,14 @@ public final class TollgateClient implements AutoCloseable {
 
     /** As {@link #reserve}, but every caller with this ID and query is told that it may run. */
     public CompletableFuture<Reservation> reserveShared(Query query) {
+        requireFollowed(query);
         Call submit = Call.submit(query);
-        return kept(start(submit).thenCompose(reply -> withFreshLease(query, reply, submit.sentUs)));
+        return kept(start(submit).thenCompose(reply -> withFreshLease(query, reply, submit)));
     }
 
     /** Takes over the lease of a query that was admitted earlier, as after a restart. It may have ended. */
     public CompletableFuture<Reservation> resume(String id) {
-        return kept(renewed(id));
+        return kept(renewed(id, null));
     }
 
     /** An ID that no query has had: the prefix, a random tag, and the site with a home that answers. */
@@ -193,7 +207,7 @@ public final class TollgateClient implements AutoCloseable {
                 .thenCompose(reply -> reply.status() == 409
                         // Without the holder's name, only a different query conflicts.
                         ? submit(unnamed).thenApply(record -> Reservation.ofAnother(this, record))
-                        : withFreshLease(named, reply, submit.sentUs))
+                        : withFreshLease(named, reply, submit))
                 .whenComplete((reservation, fault) -> {
                     if (fault != null) {
                         ifFailed.run();
@@ -201,18 +215,25 @@ public final class TollgateClient implements AutoCloseable {
                 }));
     }
 
+    private void requireFollowed(Query query) {
+        if (query.finishWithinS() != null && !followSpeeds) {
+            throw new InvalidInputException("finish_within_s", "lets the query be slowed. " + FOLLOW_SPEEDS);
+        }
+    }
+
     /** A promise counts from when it was asked for, so little may be left of it after a long wait. */
-    private CompletableFuture<Reservation> withFreshLease(Query query, Reply decided, long askedUs) {
-        Reservation reservation = new Reservation(this, body(decided, QueryRecord.class), askedUs);
+    private CompletableFuture<Reservation> withFreshLease(Query query, Reply decided, Call submit) {
+        Reservation reservation =
+                new Reservation(this, body(decided, QueryRecord.class), submit.sentUs, submit.startedUs);
         if (!reservation.kept() || reservation.remaining().toMillis() > query.leaseS() * 500) {
             return CompletableFuture.completedFuture(reservation);
         }
-        return renewed(query.id());
+        return renewed(query.id(), submit.startedUs);
     }
 
-    private CompletableFuture<Reservation> renewed(String id) {
+    private CompletableFuture<Reservation> renewed(String id, @Nullable Long submittedUs) {
         Call renew = Call.about(Op.RENEW, id, null);
-        return start(renew).thenApply(reply -> new Reservation(this, recordOf(reply), renew.sentUs));
+        return start(renew).thenApply(reply -> new Reservation(this, recordOf(reply), renew.sentUs, submittedUs));
     }
 
     private CompletableFuture<Reservation> kept(CompletableFuture<Reservation> decided) {
@@ -227,14 +248,26 @@ public final class TollgateClient implements AutoCloseable {
             caller.completeExceptionally(fault);
             return;
         }
+        if (!followSpeeds && reservation.kept() && reservation.placement().floor() < 1) {
+            // At full speed it would use what is not its own.
+            String why = reservation.id()
+                    + " has a deadline, perhaps its tenant's default_deadline, so only part of its speed was reserved. "
+                    + FOLLOW_SPEEDS;
+            var unused = reservation
+                    .cancel()
+                    .whenComplete(
+                            (record, failure) -> caller.completeExceptionally(new TollgateException(400, why, null)));
+            return;
+        }
         keeper.keep(reservation);
+        speeds.follow(reservation);
         if (!caller.complete(reservation)) {
             // The caller has cancelled the future, so nobody else would end the reservation.
             var unused = reservation.cancel();
         }
     }
 
-    private void onLoop(Runnable task) {
+    void onLoop(Runnable task) {
         context.runOnContext(turn -> task.run());
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
+import io.vertx.core.Future;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,8 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RetryTest extends ClientRig {
     @Test
@@ -23,6 +27,66 @@ class RetryTest extends ClientRig {
         assertThat(client().blocking().submit(query("q@a")).mayRun()).isTrue();
         assertThat(recorded).extracting(Exchange::status).containsExactly(202, 202, 200);
         assertThat(first.asked).extracting(FakeNode.Asked::id).containsOnly("q@a");
+    }
+
+    @ParameterizedTest
+    @EnumSource(ClientOptions.Batching.class)
+    void aRepeatedSubmitSaysHowLongItHasWaitedAtAnyNode(ClientOptions.Batching batching) {
+        first.script = (op, id) -> FakeNode.after(300, FakeNode.problem(first.asked.size() < 2 ? 202 : 503, 1));
+        TollgateClient client = client(options -> options.withBatching(batching));
+        long startUs = ClientClock.micros();
+        client.blocking().submit(query("q@a"));
+        FakeNode.Asked last = second.asked.get(0);
+        assertThat(last.waitedS()).isBetween(0.3, (last.atUs() - startUs) / 1e6 + 0.001);
+    }
+
+    @ParameterizedTest
+    @EnumSource(ClientOptions.Batching.class)
+    void aNodeOfAnEarlierReleaseIsAskedWithoutTheWait(ClientOptions.Batching batching) {
+        first.knowsWaitedS = second.knowsWaitedS = false;
+        first.script = (op, id) ->
+                first.asked.size() < 3 ? FakeNode.after(200, FakeNode.problem(202, 0)) : FakeNode.held(id, 30);
+        assertThat(client(options -> options.withBatching(batching))
+                        .blocking()
+                        .submit(query("q@a"))
+                        .mayRun())
+                .isTrue();
+        assertThat(recorded).extracting(Exchange::status).doesNotContain(400);
+    }
+
+    @Test
+    void aQueryThatItsTenantsDefaultKeepsWaitingOutlastsThePatience() {
+        long untilUs = ClientClock.micros() + 6_500_000;
+        first.script = second.script = (op, id) ->
+                ClientClock.micros() < untilUs ? FakeNode.after(100, FakeNode.problem(202, 0)) : FakeNode.held(id, 30);
+        TollgateClient client = client(options -> options.withPatience(Duration.ofSeconds(5)));
+        assertThat(client.blocking().submit(query("q")).mayRun()).isTrue();
+    }
+
+    @Test
+    void aQueryIsDueOnlyByItsDeadline() {
+        Call call = Call.submit(query("q").withFinishWithinS(120.0));
+        assertThat(call.dueUs() - call.startedUs).isEqualTo(120_000_000);
+        assertThat(call.pace).isEqualTo(Call.Pace.MAY_WAIT);
+    }
+
+    @Test
+    void aStarvedNodeIsPassedOverUnlessTheOthersAreNoBetter() {
+        BlockingClient client = client().blocking();
+        first.starved = true;
+        submitUntilTenInARowGoTo(second, client);
+        second.starved = true;
+        submitUntilTenInARowGoTo(first, client);
+    }
+
+    /** A busy machine may send the odd call elsewhere. */
+    private void submitUntilTenInARowGoTo(FakeNode node, BlockingClient client) {
+        for (int inARow = 0; inARow < 10; ) {
+            int before = node.asked.size();
+            client.submit(query("q" + recorded.size()));
+            inARow = node.asked.size() > before ? inARow + 1 : 0;
+            assertThat(recorded.size()).isLessThan(2000);
+        }
     }
 
     @Test
@@ -73,6 +137,40 @@ class RetryTest extends ClientRig {
         first.script = (op, id) -> FakeNode.never();
         assertThat(client().blocking().submit(query("q")).mayRun()).isTrue();
         assertThat(recorded.get(0).answeredUs() - recorded.get(0).sentUs()).isLessThan(5_000_000);
+    }
+
+    @Test
+    void manyCallsSitOutAnElection() {
+        TollgateClient client = answeredOnce();
+        Future<FakeNode.Answer> elected = FakeNode.after(1500, FakeNode.held("any", 30));
+        first.script = (op, id) -> elected.compose(any -> FakeNode.held(id, 30));
+        submitMany(client);
+        assertThat(second.ops()).isEmpty();
+    }
+
+    @Test
+    void manyCallsLeaveANodeWhoseCellStaysSilent() {
+        TollgateClient client = answeredOnce();
+        first.script = (op, id) -> FakeNode.never();
+        submitMany(client);
+        assertThat(recorded)
+                .filteredOn(exchange -> exchange.status() == 0)
+                .isNotEmpty()
+                .allMatch(exchange -> exchange.answeredUs() - exchange.sentUs() < 7_000_000);
+    }
+
+    private TollgateClient answeredOnce() {
+        TollgateClient client = client(options -> options.withBatching(ClientOptions.Batching.ALWAYS));
+        client.blocking().submit(query("before"));
+        first.cellCommits = false;
+        return client;
+    }
+
+    private static void submitMany(TollgateClient client) {
+        IntStream.range(0, 300)
+                .mapToObj(number -> client.submit(query("q" + number)))
+                .toList()
+                .forEach(BlockingClient::await);
     }
 
     @Test

@@ -3,7 +3,7 @@ package dev.tollgate.admission;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.status.CellReport;
-import dev.tollgate.admission.waiting.WaitingQuery;
+import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A leader's reply to a {@link Request}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Answer {
+    Answer RESIGNED = new Unavailable("The cell is changing its leader.");
+    Answer OVERLOADED = new Overloaded("The cell has more queries from this tenant than it can decide in time.");
+
     /** 200. */
     @JsonTypeName("Recorded")
     record Recorded(QueryRecord record) implements Answer {}
@@ -24,9 +27,13 @@ public sealed interface Answer {
     @JsonTypeName("Conflict")
     record Conflict(QueryRecord record) implements Answer {}
 
-    /** 202. */
+    /** 202. To a submit, it also says how long the query has waited. */
     @JsonTypeName("Pending")
-    record Pending(String id) implements Answer {}
+    record Pending(String id, long waitedMs) implements Answer {
+        public Pending(String id) {
+            this(id, 0);
+        }
+    }
 
     /** 404. */
     @JsonTypeName("Unknown")

@@ -2,26 +2,55 @@ package dev.tollgate.admission;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.Lineage;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.spare.sites.CellReservations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What leaders and agents tell each other. Any of them may be lost, repeated, late or out of order. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Message {
-    /** From a leader to a site, which answers, and sends a crossing over its link to each of {@code neighbours}. */
+    /**
+     * From a leader to a site, which answers, and sends a crossing over its link to each of {@code neighbours}.
+     *
+     * @param reservations null if the site has just had them, or below feature level 2
+     */
     @JsonTypeName("Probe")
-    record Probe(String replyTo, long epoch, long nonce, List<String> neighbours) implements Message {}
+    record Probe(
+            String replyTo,
+            long epoch,
+            long nonce,
+            List<String> neighbours,
+            @Nullable CellReservations reservations) implements Message {
+        public Probe(String replyTo, long epoch, long nonce, List<String> neighbours) {
+            this(replyTo, epoch, nonce, neighbours, null);
+        }
+    }
 
     /** From one site to the next. It must travel over their own link, and never around it. */
     @JsonTypeName("Crossing")
     record Crossing(String replyTo, long epoch, long nonce, String from) implements Message {}
 
-    /** From site {@code to} back to the leader: proof of the link, or of the site if {@code from} is the same. */
+    /**
+     * From site {@code to} back to the leader: proof of the link, or of the site if {@code from} is the same.
+     *
+     * @param clock the agent's, as it answered
+     */
     @JsonTypeName("Echo")
-    record Echo(long epoch, long nonce, String from, String to, long healthyMillicores) implements Message {}
+    record Echo(
+            long epoch,
+            long nonce,
+            String from,
+            String to,
+            long healthyMillicores,
+            @Nullable ClockReading clock) implements Message {
+        public Echo(long epoch, long nonce, String from, String to, long healthyMillicores) {
+            this(epoch, nonce, from, to, healthyMillicores, null);
+        }
+    }
 
     /**
      * From one leader to another: all that it has to say, so that only the latest counts.
@@ -29,6 +58,7 @@ public sealed interface Message {
      * @param charter set if the receiver was last heard with an earlier version
      * @param asOwner about the sender's resources
      * @param asBorrower about the receiver's resources
+     * @param spareDemand what the sender's queries would use above their floors. Null leaves the last figures standing.
      */
     @JsonTypeName("News")
     record Gossip(
@@ -41,8 +71,23 @@ public sealed interface Message {
             Offer asOwner,
             Demand asBorrower,
             double[] prices,
-            @Nullable Status status)
-            implements Message {}
+            @Nullable Status status,
+            long @Nullable [] spareDemand)
+            implements Message {
+        public Gossip(
+                int cell,
+                long epoch,
+                long stamp,
+                long charterVersion,
+                @Nullable ClusterConfig charter,
+                List<Integer> fencedCells,
+                Offer asOwner,
+                Demand asBorrower,
+                double[] prices,
+                @Nullable Status status) {
+            this(cell, epoch, stamp, charterVersion, charter, fencedCells, asOwner, asBorrower, prices, status, null);
+        }
+    }
 
     /**
      * Where the sender's log stands. The first release sends none.
@@ -50,8 +95,10 @@ public sealed interface Message {
      * @param events how many its history has
      * @param seen the furthest that it has seen the receiver's log
      * @param formerUse by move, the most that it has in use or on loan under the old index
+     * @param bounds by move, the most that all cells together have in use under the old index. The last release sends none.
      */
-    record Status(Lineage lineage, long events, Lineage.@Nullable Mark seen, long[] formerUse) {}
+    record Status(
+            Lineage lineage, long events, Lineage.@Nullable Mark seen, long[] formerUse, long @Nullable [] bounds) {}
 
     /**
      * By the owner's resources, in order.
@@ -67,16 +114,12 @@ public sealed interface Message {
             long[] lent,
             long[] usedByOthers,
             long[] allowance,
-            long longestLeaseS,
+
             int @Nullable [] draining,
             long @Nullable [] standing,
             @Nullable Grant term) {
-        public Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS) {
-            this(lent, usedByOthers, allowance, longestLeaseS, null, null, null);
-        }
-
         public Offer withUsedByOthers(long[] other) {
-            return new Offer(lent, other, allowance, longestLeaseS, draining, standing, term);
+            return new Offer(lent, other, allowance, draining, standing, term);
         }
     }
 
@@ -99,10 +142,5 @@ public sealed interface Message {
             long[] returned,
             long[] need,
             boolean[] warm,
-            long longestLeaseS,
-            @Nullable TermRequest term) {
-        public Demand(long[] returned, long[] need, boolean[] warm, long longestLeaseS) {
-            this(returned, need, warm, longestLeaseS, null);
-        }
-    }
+            @Nullable TermRequest term) {}
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.admission;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.model.Actual;
@@ -20,9 +21,20 @@ public sealed interface Request {
         String id();
     }
 
-    /** Answered with {@link Answer.Pending} if the query still waits after {@code timeoutMs}. */
+    /**
+     * Answered with {@link Answer.Pending} if the query still waits after {@code timeoutMs}.
+     *
+     * @param waitedMs how long ago it was first submitted. A leader that does not have it yet counts its times from then.
+     */
     @JsonTypeName("Submit")
-    record Submit(Query query, long timeoutMs) implements Request, OfId {
+    record Submit(
+            Query query,
+            long timeoutMs,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long waitedMs) implements Request, OfId {
+        public Submit(Query query, long timeoutMs) {
+            this(query, timeoutMs, 0);
+        }
+
         @Override
         public String id() {
             return query.id();

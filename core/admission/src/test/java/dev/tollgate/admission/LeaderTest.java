@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.state.Proposals;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
@@ -150,7 +151,7 @@ class LeaderTest implements Outbox {
         now += 3_000_000;
         runFor(10);
 
-        assertThat(answers).containsExactly(Leader.OVERLOADED);
+        assertThat(answers).containsExactly(Answer.OVERLOADED);
         List<Answer> retried = submit(query("q", 1, "ams"));
         runFor(400);
         assertThat(result(retried)).isEqualTo("ams");
@@ -164,7 +165,7 @@ class LeaderTest implements Outbox {
             runFor(900);
         });
 
-        assertThat(answers).containsExactly(Leader.OVERLOADED);
+        assertThat(answers).containsExactly(Answer.OVERLOADED);
         health.put("ams", 10_000L);
         runFor(200);
         List<Answer> retried = submit(query("q", 1, "ams"));
@@ -247,7 +248,10 @@ class LeaderTest implements Outbox {
         submit(query("holder", 8, "ams"));
         List<Answer> impatient = send(new Request.Submit(query("q", 5, "ams").withMaxWaitS(60), 100));
         runFor(200);
-        assertThat(impatient).containsExactly(new Answer.Pending("q"));
+        assertThat(impatient).singleElement().isInstanceOfSatisfying(Answer.Pending.class, pending -> {
+            assertThat(pending.id()).isEqualTo("q");
+            assertThat(pending.waitedMs()).isBetween(99L, 101L);
+        });
         List<Answer> answers = submit(query("q", 5, "ams").withMaxWaitS(60));
         send(new Request.Complete("holder", null));
         runFor(20);
@@ -312,6 +316,6 @@ class LeaderTest implements Outbox {
         List<Answer> read = send(new Request.Get("q"));
         runFor(1);
         leader.resign();
-        assertThat(List.of(submitted, read)).containsOnly(List.of(Leader.RESIGNED));
+        assertThat(List.of(submitted, read)).containsOnly(List.of(Answer.RESIGNED));
     }
 }

@@ -1,8 +1,10 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
@@ -56,10 +58,16 @@ final class OneCell implements Outbox, Agent.Network {
 
     /** If it is admitted, it completes after {@code runsS}. */
     void submit(double atS, Query query, double runsS) {
+        submitAgain(atS, 0, query, runsS);
+    }
+
+    /** The query has waited for so long elsewhere, as at an earlier leader. */
+    void submitAgain(double atS, double waitedS, Query query, double runsS) {
         at(
                 atS,
                 () -> leader.request(
-                        new Request.Submit(query.withLeaseS(Query.MAX_LEASE_S), Integer.MAX_VALUE),
+                        new Request.Submit(
+                                query.withLeaseS(Query.MAX_LEASE_S), Integer.MAX_VALUE, Math.round(waitedS * 1000)),
                         answer -> answered(query.id(), answer, runsS),
                         time.now()));
     }
@@ -127,7 +135,10 @@ final class OneCell implements Outbox, Agent.Network {
 
     private void deliver(String site, Message message) {
         if (!deadSites.contains(site)) {
-            time.at(time.now() + HALF_TRIP, () -> new Agent(site, this).receive(message, Agent.FULLY_HEALTHY));
+            time.at(
+                    time.now() + HALF_TRIP,
+                    () -> new Agent(site, this, () -> new ClockReading(0, time.now()))
+                            .receive(message, Agent.FULLY_HEALTHY));
         }
     }
 }

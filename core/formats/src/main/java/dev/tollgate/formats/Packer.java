@@ -10,13 +10,24 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes values one after another, with no names or types. {@link Unpacker} reads them. */
-final class Packer {
+public final class Packer {
     private static final int SHORT_TEXT = 16;
 
-    private byte[] bytes = new byte[256];
+    /** A frame's length takes two bytes even if one would do, so that an ordinary value need not be moved. */
+    private static final int SHORT_FRAME = 1 << 14;
+
+    private byte[] bytes;
     private int size;
 
-    void count(long value) {
+    public Packer() {
+        this(256);
+    }
+
+    public Packer(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
+
+    public void count(long value) {
         room(10);
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -25,22 +36,19 @@ final class Packer {
         bytes[size++] = (byte) rest;
     }
 
-    void flag(boolean value) {
+    public void flag(boolean value) {
         count(value ? 1 : 0);
     }
 
     /** Exact. The low bytes of a round number are zero, and so cost nothing this way round. */
-    void number(double value) {
+    public void number(double value) {
         count(Long.reverseBytes(Double.doubleToLongBits(value)));
     }
 
-    void text(String value) {
+    public void text(String value) {
         if (!shortAscii(value)) {
             byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
-            count(utf8.length);
-            room(utf8.length);
-            System.arraycopy(utf8, 0, bytes, size, utf8.length);
-            size += utf8.length;
+            blob(utf8);
         }
     }
 
@@ -64,21 +72,21 @@ final class Packer {
         return true;
     }
 
-    <T> void list(List<T> values, BiConsumer<Packer, T> each) {
+    public <T> void list(List<T> values, BiConsumer<Packer, T> each) {
         count(values.size());
         for (int index = 0; index < values.size(); index++) {
             each.accept(this, values.get(index));
         }
     }
 
-    void texts(List<String> values) {
+    public void texts(List<String> values) {
         count(values.size());
         for (int index = 0; index < values.size(); index++) {
             text(values.get(index));
         }
     }
 
-    <T> void map(Map<String, T> values, BiConsumer<Packer, T> each) {
+    public <T> void map(Map<String, T> values, BiConsumer<Packer, T> each) {
         count(values.size());
         values.forEach((key, value) -> {
             text(key);
@@ -86,11 +94,51 @@ final class Packer {
         });
     }
 
-    <T> void optional(@Nullable T value, BiConsumer<Packer, T> present) {
+    public <T> void optional(@Nullable T value, BiConsumer<Packer, T> present) {
         flag(value != null);
         if (value != null) {
             present.accept(this, value);
         }
+    }
+
+    /** Puts the value's length before it, so that a reader can skip it, and sees where its optional fields end. */
+    public <T> void framed(T value, BiConsumer<Packer, T> pack) {
+        room(2);
+        int start = size += 2;
+        pack.accept(this, value);
+        int length = size - start;
+        if (length < SHORT_FRAME) {
+            bytes[start - 2] = (byte) (length | 0x80);
+            bytes[start - 1] = (byte) (length >>> 7);
+        } else {
+            byte[] packed = Arrays.copyOfRange(bytes, start, size);
+            size = start - 2;
+            blob(packed);
+        }
+    }
+
+    /** A frame around the bytes. */
+    public void blob(byte[] value) {
+        count(value.length);
+        raw(value, 0, value.length);
+    }
+
+    /** Copies what was packed before. */
+    public void raw(byte[] packed, int from, int to) {
+        room(to - from);
+        System.arraycopy(packed, from, bytes, size, to - from);
+        size += to - from;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** All that was written, after which it is empty again. */
+    public byte[] take() {
+        byte[] written = Arrays.copyOf(bytes, size);
+        size = 0;
+        return written;
     }
 
     void writeTo(JsonGenerator out) throws IOException {

@@ -2,6 +2,8 @@ package dev.tollgate.formats;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
@@ -9,8 +11,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The packed layouts of queries and placements, which make up most of what is stored and sent. A stored format. */
-final class Packings {
+/**
+ * The packed layouts of queries and decisions, which make up most of what is stored and sent. A stored format. Each may
+ * end in optional fields, so whatever follows it needs a {@linkplain Packer#framed frame} around it.
+ */
+public final class Packings {
     /**
      * Fields that came after the first release follow a query's inputs, each behind its tag and only if it is set.
      * Tags go in rising order, and a reader stops at the first that it does not know.
@@ -18,10 +23,14 @@ final class Packings {
     private static final int DAYS_TAG = 1;
 
     private static final int REPLACES_TAG = 2;
+    private static final int FINISH_WITHIN_TAG = 3;
+
+    /** Likewise after a placement's bill. */
+    private static final int DEADLINE_TAG = 1;
 
     private Packings() {}
 
-    static void pack(Packer out, Query query) {
+    public static void pack(Packer out, Query query) {
         out.text(query.id());
         out.number(query.durationS());
         out.number(query.value());
@@ -34,7 +43,7 @@ final class Packings {
         out.optional(query.computeSites(), Packer::texts);
         out.flag(query.singleSite());
         out.list(query.inputs(), Packings::pack);
-        if (query.inputs().stream().anyMatch(input -> input.days() != null)) {
+        if (hasDays(query.inputs())) {
             out.count(DAYS_TAG);
             query.inputs().forEach(input -> out.count(requireNonNullElse(input.days(), 0)));
         }
@@ -42,9 +51,22 @@ final class Packings {
             out.count(REPLACES_TAG);
             out.text(query.replaces());
         }
+        if (query.finishWithinS() != null) {
+            out.count(FINISH_WITHIN_TAG);
+            out.number(query.finishWithinS());
+        }
     }
 
-    static Query query(Unpacker in) {
+    private static boolean hasDays(List<Input> inputs) {
+        for (int index = 0; index < inputs.size(); index++) {
+            if (inputs.get(index).days() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public static Query query(Unpacker in) {
         Query query = firstFields(in);
         if (in.takeTag(DAYS_TAG)) {
             List<Input> inputs = new ArrayList<>();
@@ -54,7 +76,10 @@ final class Packings {
             }
             query = query.withInputs(inputs);
         }
-        return in.takeTag(REPLACES_TAG) ? query.withReplaces(in.text()) : query;
+        if (in.takeTag(REPLACES_TAG)) {
+            query = query.withReplaces(in.text());
+        }
+        return in.takeTag(FINISH_WITHIN_TAG) ? query.withFinishWithinS(in.number()) : query;
     }
 
     private static Query firstFields(Unpacker in) {
@@ -96,6 +121,54 @@ final class Packings {
                 in.optional(Unpacker::names));
     }
 
+    /** Without its ID, which whatever holds it has already. */
+    public static void pack(Packer out, Decision decision) {
+        out.flag(decision instanceof Decision.Admission);
+        if (decision instanceof Decision.Admission admission) {
+            out.framed(admission.placement(), Packings::pack);
+            out.number(admission.cost());
+            out.number(admission.threshold());
+        } else if (decision instanceof Decision.Rejection rejection) {
+            out.text(rejection.reason());
+            out.flag(rejection.retryable());
+            out.optional(rejection.valueNeeded(), Packer::number);
+            out.list(rejection.blockedBy(), Packings::pack);
+            out.text(rejection.message());
+        }
+    }
+
+    public static Decision decision(Unpacker in, String id) {
+        return in.flag()
+                ? new Decision.Admission(id, in.framed(Packings::placement), in.number(), in.number())
+                : new Decision.Rejection(
+                        id, in.name(), in.flag(), in.optional(Unpacker::number), in.list(Packings::blocker), in.text());
+    }
+
+    private static void pack(Packer out, Decision.Blocker blocker) {
+        out.text(blocker.resource());
+        out.count(blocker.needed());
+        out.count(blocker.free());
+    }
+
+    private static Decision.Blocker blocker(Unpacker in) {
+        return new Decision.Blocker(in.name(), in.count(), in.count());
+    }
+
+    public static void pack(Packer out, Actual actual) {
+        out.optional(actual.gb(), Packer::number);
+        out.optional(actual.coreS(), Packer::number);
+        out.optional(actual.linkBytes(), (packer, bytes) -> packer.map(bytes, Packer::count));
+        out.optional(actual.fullSpeedS(), Packer::number);
+    }
+
+    public static Actual actual(Unpacker in) {
+        return new Actual(
+                in.optional(Unpacker::number),
+                in.optional(Unpacker::number),
+                in.optional(Unpacker::amounts),
+                in.optional(Unpacker::number));
+    }
+
     static void pack(Packer out, Instant time) {
         out.count(time.getEpochSecond());
         out.count(time.getNano());
@@ -110,10 +183,30 @@ final class Packings {
         out.map(placement.reserved().millicores(), Packer::count);
         out.map(placement.reserved().kbps(), Packer::count);
         out.number(placement.usd());
+        if (placement.floor() < 1 || placement.deadline() != null) {
+            out.count(DEADLINE_TAG);
+            out.number(placement.floor());
+            out.optional(placement.deadline(), Packings::pack);
+        }
     }
 
     static Placement placement(Unpacker in) {
-        return new Placement(in.list(Packings::part), new Placement.Reserved(in.amounts(), in.amounts()), in.number());
+        List<Placement.Part> parts = in.list(Packings::part);
+        Placement.Reserved reserved = new Placement.Reserved(in.amounts(), in.amounts());
+        double usd = in.number();
+        return in.takeTag(DEADLINE_TAG)
+                ? new Placement(parts, reserved, usd, in.number(), in.optional(Packings::deadline))
+                : new Placement(parts, reserved, usd);
+    }
+
+    private static void pack(Packer out, Placement.Deadline deadline) {
+        out.number(deadline.finishWithinS());
+        out.number(deadline.rank());
+        out.number(deadline.shortestS());
+    }
+
+    private static Placement.Deadline deadline(Unpacker in) {
+        return new Placement.Deadline(in.number(), in.number(), in.number());
     }
 
     private static void pack(Packer out, Placement.Part part) {

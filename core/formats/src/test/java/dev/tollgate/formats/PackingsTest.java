@@ -2,6 +2,8 @@ package dev.tollgate.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
@@ -59,6 +61,55 @@ class PackingsTest {
                 List.of(input.withDays(flag ? (int) number : null), Input.of(List.of("sin"), 1, 2)));
 
         assertThat(Binary.decode(Binary.encode(query), Query.class)).isEqualTo(query);
+    }
+
+    @Example
+    void aDeadlineAndItsFloorComeBackInEveryForm() {
+        Query query = Query.of("q", 2, List.of(Input.of(List.of("a"), 1, 3)))
+                .withReplaces("p")
+                .withFinishWithinS(5.0);
+        Placement full = new Placement(
+                List.of(new Placement.Part(0, 1, "a", List.of("a"), List.of("a"))),
+                new Placement.Reserved(Map.of("a", 3000L), Map.of()),
+                0);
+        Placement floored = new Placement(full.parts(), full.reserved(), 0, 0.4, new Placement.Deadline(5, 0.1, 1));
+
+        for (Object value : List.of(query, full, floored)) {
+            assertThat(Binary.decode(Binary.encode(value), value.getClass())).isEqualTo(value);
+            assertThat(Json.STRICT.convertValue(Json.STRICT.valueToTree(value), value.getClass()))
+                    .isEqualTo(value);
+        }
+        assertThat(Json.text(full)).doesNotContain("floor", "deadline");
+        assertThat(Json.text(floored)).contains("\"floor\":0.4");
+    }
+
+    /** The byte after each frame looks like a tag of the value in it. */
+    @Property(seed = "3", tries = 100)
+    void framedValuesOfAnySizeComeBackInARow(@ForAll @IntRange(max = 40_000) int length, @ForAll long amount) {
+        List<String> route = List.of("x".repeat(length));
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "a", route, route)), new Placement.Reserved(Map.of(), Map.of()), 2);
+        List<Decision> decisions = List.of(
+                new Decision.Admission("q", placement, 0.25, 3),
+                new Decision.Rejection(
+                        "q", "full", true, 1.5, List.of(new Decision.Blocker("a", amount, -1)), route.get(0)));
+        Query query = Query.of("q", 2, List.of(Input.of(List.of("a"), 1, 3)));
+        Actual actual = new Actual(1.0, 2.0, Map.of("a>b", 7L), 3.0);
+        Packer out = new Packer();
+        out.framed(query, Packings::pack);
+        out.count(1);
+        decisions.forEach(decision -> out.framed(decision, Packings::pack));
+        out.framed(actual, Packings::pack);
+
+        Unpacker in = new Unpacker(out.take());
+        assertThat(in.framed(Packings::query)).isEqualTo(query);
+        assertThat(in.count()).isOne();
+        for (Decision decision : decisions) {
+            assertThat(in.<Decision>framed(frame -> Packings.decision(frame, "q")))
+                    .isEqualTo(decision);
+        }
+        assertThat(in.framed(Packings::actual)).isEqualTo(actual);
+        assertThat(in.hasMore()).isFalse();
     }
 
     /** So the first release, which stops after the inputs, reads the same query without its days. */

@@ -1,5 +1,6 @@
 package dev.tollgate.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +12,10 @@ import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -71,6 +74,38 @@ class UserInputTest {
         byte[] json = ("\uFEFF " + Json.text(Map.of("ops", entries)) + "\r\n").getBytes(UTF_8);
         assertThat(JsonList.split(json, "ops", 5))
                 .containsExactlyElementsOf(entries.stream().map(Json::bytes).toList());
+    }
+
+    @Test
+    void aListIsWrittenUntilItIsFull() {
+        Queue<Object> entries = new ArrayDeque<>(List.of(1, List.of("a"), "x".repeat(20), 4));
+        assertThat(JsonList.write("ops", entries::poll, 20))
+                .asString(UTF_8)
+                .isEqualTo("{\"ops\":[1,[\"a\"],\"" + "x".repeat(20) + "\"]}");
+        assertThat(entries).containsExactly(4);
+    }
+
+    @Test
+    void aListIsReadInOnePassOnlyIfEachEntryWouldPassAlone() {
+        String sound = "{\"ops\": [" + QUERY + "," + QUERY + "]}";
+        Query query = Json.parse(QUERY.getBytes(UTF_8), Query.class);
+        assertThat(JsonList.parseIfSound(sound.getBytes(UTF_8), "ops", Query.class))
+                .containsExactly(query, query);
+        for (String unsound : List.of(
+                sound + "{}",
+                sound.replace("ops", "op"),
+                sound.replace("\"ops\": [", "\"ops\": [null,"),
+                sound.replace("\"ops\": [", "\"ops\": [{},"),
+                sound.replace("\"duration_s\"", "\"duration_s\": 1, \"duration_s\""),
+                sound.replace("\"duration_s\"", "\"colour\": 1, \"duration_s\""),
+                "{\"ops\": [], \"more\": 1}",
+                sound.substring(0, sound.length() - 1))) {
+            assertThat(JsonList.parseIfSound(unsound.getBytes(UTF_8), "ops", Query.class))
+                    .as(unsound)
+                    .isNull();
+        }
+        assertThat(JsonList.parseIfSound(sound.getBytes(UTF_16), "ops", Query.class))
+                .isNull();
     }
 
     @Test

@@ -2,32 +2,45 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** What one admission holds, by resource index: its placement's reservation, and as much of its tenant's quotas. */
+/** What one admission holds, by resource index: its reservation, and of its tenant's quotas what full speed takes. */
 public record Claims(int[] resources, long[] amounts) {
     public static final Claims NONE = new Claims(new int[0], new long[0]);
 
     /** Null if the placement names something that the estate lacks, or a negative amount. */
-    public static @Nullable Claims of(Estate estate, String tenant, Placement.Reserved reserved) {
+    public static @Nullable Claims of(Estate estate, Query query, Placement placement) {
+        Placement.Reserved reserved = placement.reserved();
         Builder claims = new Builder(
                 estate, reserved.millicores().size() + reserved.kbps().size() + 2);
-        long millicores = claims.addAll(reserved.millicores(), Resource.Kind.COMPUTE);
-        long kbps = claims.addAll(reserved.kbps(), Resource.Kind.LINK);
-        TenantLimit limit = estate.limitOf(tenant);
+        claims.addAll(reserved.millicores(), Resource.Kind.COMPUTE);
+        claims.addAll(reserved.kbps(), Resource.Kind.LINK);
+        TenantLimit limit = estate.limitOf(query.tenant());
         if (limit != null && limit.maxCores() != null) {
-            claims.add(Resource.coreQuotaName(limit.name()), millicores, Resource.Kind.QUOTA);
+            claims.add(
+                    Resource.coreQuotaName(limit.name()),
+                    sum(placement.needs(query).millicores()),
+                    Resource.Kind.QUOTA);
         }
         if (limit != null && limit.maxGbps() != null) {
-            claims.add(Resource.bandwidthQuotaName(limit.name()), kbps, Resource.Kind.QUOTA);
+            claims.add(
+                    Resource.bandwidthQuotaName(limit.name()),
+                    sum(placement.needs(query).kbps()),
+                    Resource.Kind.QUOTA);
         }
         return claims.build();
+    }
+
+    public static Claims of(int resource, long amount) {
+        return amount <= 0 ? NONE : new Claims(new int[] {resource}, new long[] {amount});
     }
 
     public int size() {
@@ -46,6 +59,47 @@ public record Claims(int[] resources, long[] amounts) {
                         .toArray());
     }
 
+    /** What is left once the other's amounts are taken off, where anything is. */
+    public Claims less(Claims other) {
+        return other.size() == 0 ? this : map((resource, amount) -> amount - other.amountOf(resource));
+    }
+
+    /** The larger of the two amounts, for each resource that either names. */
+    public Claims max(Claims other) {
+        return map((resource, amount) -> Math.max(amount, other.amountOf(resource)))
+                .plus(other.map((resource, amount) -> amountOf(resource) > 0 ? 0 : amount));
+    }
+
+    /** A new amount for one claim. */
+    @FunctionalInterface
+    public interface Change {
+        long apply(int resource, long amount);
+    }
+
+    /** Those whose new amount is not positive are left out. */
+    public Claims map(Change change) {
+        int[] kept = new int[size()];
+        long[] changed = new long[size()];
+        int count = 0;
+        for (int claim = 0; claim < size(); claim++) {
+            kept[count] = resources[claim];
+            changed[count] = change.apply(resources[claim], amounts[claim]);
+            count += changed[count] > 0 ? 1 : 0;
+        }
+        return new Claims(Arrays.copyOf(kept, count), Arrays.copyOf(changed, count));
+    }
+
+    /** The same amounts, counted under the indexes that resources have now that they have moved. */
+    public Claims afterMoves(Estate estate) {
+        Map<Integer, Long> sums = new TreeMap<>();
+        for (int claim = 0; claim < size(); claim++) {
+            sums.merge(estate.successor(resources[claim]), amounts[claim], Long::sum);
+        }
+        return new Claims(
+                sums.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                sums.values().stream().mapToLong(Long::longValue).toArray());
+    }
+
     /** 0 if the resource is not claimed. */
     public long amountOf(int resource) {
         for (int claim = 0; claim < resources.length; claim++) {
@@ -54,6 +108,10 @@ public record Claims(int[] resources, long[] amounts) {
             }
         }
         return 0;
+    }
+
+    private static long sum(Map<String, Long> amounts) {
+        return amounts.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private static final class Builder {
@@ -69,13 +127,8 @@ public record Claims(int[] resources, long[] amounts) {
             amounts = new long[most];
         }
 
-        long addAll(Map<String, Long> byName, Resource.Kind kind) {
-            long total = 0;
-            for (Map.Entry<String, Long> claim : byName.entrySet()) {
-                add(claim.getKey(), claim.getValue(), kind);
-                total += claim.getValue();
-            }
-            return total;
+        void addAll(Map<String, Long> byName, Resource.Kind kind) {
+            byName.forEach((name, amount) -> add(name, amount, kind));
         }
 
         void add(String name, long amount, Resource.Kind kind) {

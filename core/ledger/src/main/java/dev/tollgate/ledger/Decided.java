@@ -1,6 +1,7 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -13,6 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param ending how its lease ended; null while it is held, and for a rejection
  */
 public record Decided(@Nullable Query query, Decision decision, Lease.@Nullable State ending) {
+    /** What the event decides, if it does. */
+    public static @Nullable Decided by(Event event) {
+        if (event instanceof Event.Admit admit) {
+            return new Decided(admit.query(), admit.decision(), null);
+        }
+        return event instanceof Event.Reject reject ? new Decided(reject.query(), reject.decision(), null) : null;
+    }
+
+    public Decided endedBy(Lease.@Nullable State cause) {
+        return cause == null ? this : new Decided(query, decision, cause);
+    }
+
     /** Whether nothing about it can change any more. */
     public boolean settled() {
         return ending != null || decision instanceof Decision.Rejection;

@@ -22,7 +22,7 @@ final class Leases {
         private Held earlier = this;
 
         private Held later = this;
-        /** Null after a restore, until it has been read from the history. */
+        /** Null until an outcome needs it, when it is read from the history. */
         @Nullable
         Decided decided;
 

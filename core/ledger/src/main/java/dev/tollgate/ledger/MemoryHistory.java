@@ -16,13 +16,11 @@ public final class MemoryHistory implements History {
     @Override
     public void append(Event event) {
         events.add(event);
-        if (event instanceof Event.Admit admit) {
-            decided.put(admit.id(), new Decided(admit.query(), admit.decision(), null));
-        } else if (event instanceof Event.Reject reject) {
-            decided.put(reject.id(), new Decided(reject.query(), reject.decision(), null));
+        Decided made = Decided.by(event);
+        if (made != null) {
+            decided.put(made.decision().id(), made);
         } else if (event instanceof Event.Release release) {
-            decided.computeIfPresent(
-                    release.id(), (id, held) -> new Decided(held.query(), held.decision(), release.cause()));
+            decided.computeIfPresent(release.id(), (id, held) -> held.endedBy(release.cause()));
         }
     }
 

@@ -24,12 +24,13 @@ public final class Estate {
 
     private final ClusterConfig config;
     private final Ownership ownership;
-    private final Map<String, Integer> siteIndexes;
-    private final Map<String, Integer> cellIndexes;
-    private final Map<String, Integer> resourceIndexes;
+    private final NameIndex siteIndexes;
+    private final NameIndex cellIndexes;
+    private final NameIndex resourceIndexes;
     private final Map<String, TenantLimit> limits = new HashMap<>();
     private final Set<String> sitesWithGuarantees = new HashSet<>();
     private final int[] cellOfSite;
+    private final int[] homeOfSite;
     private final Resource[] resources;
     /** By the sites at the two ends. The diagonal holds the sites' compute. */
     private final int[][] resourceBetween;
@@ -47,6 +48,9 @@ public final class Estate {
                 cellOfSite[siteIndex(site)] = cell;
             }
         }
+        homeOfSite = new int[siteCount()];
+        Arrays.setAll(
+                homeOfSite, site -> ownership.homes().getOrDefault(site(site).name(), cellOfSite[site]));
         resources = new Resource[config.resources().size()];
         resourceBetween = new int[siteCount()][siteCount()];
         Arrays.stream(resourceBetween).forEach(row -> Arrays.fill(row, NONE));
@@ -82,7 +86,7 @@ public final class Estate {
     }
 
     public int cellIndex(String name) {
-        return cellIndexes.getOrDefault(name, NONE);
+        return cellIndexes.get(name);
     }
 
     public int cellOfSite(int site) {
@@ -98,7 +102,7 @@ public final class Estate {
     }
 
     public int siteIndex(String name) {
-        return siteIndexes.getOrDefault(name, NONE);
+        return siteIndexes.get(name);
     }
 
     public int resourceCount() {
@@ -110,7 +114,7 @@ public final class Estate {
     }
 
     public int resourceIndex(String name) {
-        return resourceIndexes.getOrDefault(name, NONE);
+        return resourceIndexes.get(name);
     }
 
     /** The resources that a cell owns, in order. A later version only adds to the end. */
@@ -166,7 +170,7 @@ public final class Estate {
 
     /** The index under which a resource is open now, which is its own unless it has moved. */
     public int successor(int resource) {
-        return resourceIndex(config.resources().get(resource));
+        return moves().isEmpty() ? resource : resourceIndex(config.resources().get(resource));
     }
 
     /** Whether it is a quota that the topology no longer has. */
@@ -194,7 +198,7 @@ public final class Estate {
 
     /** The cell that decides the site's IDs: the first that it belonged to. */
     public int homeOfSite(int site) {
-        return ownership.homes().getOrDefault(site(site).name(), cellOfSite[site]);
+        return homeOfSite[site];
     }
 
     /** How an ID of that site must end for that cell to be its home. */
@@ -232,9 +236,7 @@ public final class Estate {
     }
 
     private boolean isCell(String number) {
-        return hasLevel(FeatureLevel.ONE)
-                && CELL_NUMBER.matcher(number).matches()
-                && Integer.parseInt(number) < cellCount();
+        return CELL_NUMBER.matcher(number).matches() && Integer.parseInt(number) < cellCount();
     }
 
     private int knownCell(String number) {
@@ -261,9 +263,16 @@ public final class Estate {
         }
     }
 
+    /** Throws an {@link InvalidInputException} if the query has a field that some node would drop. */
+    public void checkLevel(Query query) {
+        if (query.finishWithinS() != null) {
+            FeatureLevel.require(FeatureLevel.TWO, charter().featureLevel(), "finish_within_s");
+        }
+    }
+
     private void knownSites(String field, @Nullable List<String> names) {
-        if (names != null) {
-            names.forEach(name -> knownSite(field, name));
+        for (int index = 0; names != null && index < names.size(); index++) {
+            knownSite(field, names.get(index));
         }
     }
 
@@ -358,8 +367,8 @@ public final class Estate {
         }
     }
 
-    private static Map<String, Integer> indexes(List<String> names) {
-        Map<String, Integer> indexes = new HashMap<>();
+    private static NameIndex indexes(List<String> names) {
+        NameIndex indexes = new NameIndex(names.size());
         IntStream.range(0, names.size()).forEach(index -> indexes.put(names.get(index), index));
         return indexes;
     }

@@ -13,8 +13,18 @@ public interface AvailableCapacity {
         return used(resource);
     }
 
+    /** What running queries would use on top of that, were they all at full speed. */
+    default long aboveFloors(int resource) {
+        return 0;
+    }
+
     /** The most that a new placement may take: never negative, and never above capacity less used. */
     long free(int resource);
+
+    /** What this query could not have even on an idle estate: the cores that are guaranteed to other tenants. */
+    default long setAside(int resource) {
+        return 0;
+    }
 
     /**
      * False for a site or link that has stopped answering. No placement may run at, read from, route through or send

@@ -10,4 +10,9 @@ public interface Costs {
 
     /** The price of one dollar of the transfer bill. */
     double usdWeight();
+
+    /** A price this small is not worth a search for a way around it. */
+    default double negligible() {
+        return 0;
+    }
 }

@@ -1,6 +1,7 @@
 package dev.tollgate.placement;
 
 import dev.tollgate.model.Query;
+import org.jspecify.annotations.Nullable;
 
 /** Places one query at a time. It changes neither prices nor room, so several can work side by side. */
 public interface Planner {
@@ -10,4 +11,14 @@ public interface Planner {
      * @param value what admitting it is worth now: its own value, capped for its tenant and raised for its wait
      */
     Verdict plan(Query query, double value, AvailableCapacity room);
+
+    /** Plans it at a speed above 0, which becomes its floor. A planner that cannot slow a query reserves in full. */
+    default Verdict planAtSpeed(Query query, double speed, double value, AvailableCapacity room) {
+        return plan(query, value, room);
+    }
+
+    /** What it would plan the query by. They follow the room as that fills. Null if it goes by no prices. */
+    default @Nullable Costs prices(Query query, AvailableCapacity room) {
+        return null;
+    }
 }

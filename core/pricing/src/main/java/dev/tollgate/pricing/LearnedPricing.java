@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
@@ -25,11 +24,11 @@ public final class LearnedPricing implements Pricing, Tariff {
     /** How often the levels move, and the other cells are told. */
     private static final double STEP_S = 0.5;
 
-    private static final double[] NO_NEWS = {};
-
     private final Tuning tuning;
     private final Levels levels;
     private final UsualValue usualValue;
+    private final TenantValues tenantValues;
+    private final Overruns overruns;
     private final RunTimes runTimes;
     private final PeerPressures peers;
     private Estate estate;
@@ -41,7 +40,9 @@ public final class LearnedPricing implements Pricing, Tariff {
         levels = new Levels(tuning);
         levels.amend(estate);
         usualValue = new UsualValue(tuning);
-        runTimes = new RunTimes(tuning);
+        tenantValues = new TenantValues(tuning, usualValue);
+        overruns = new Overruns(tuning);
+        runTimes = new RunTimes(tuning, overruns);
         peers = new PeerPressures();
     }
 
@@ -65,17 +66,23 @@ public final class LearnedPricing implements Pricing, Tariff {
             return idle(query, room);
         }
         double runsS = expectedS(query);
-        return charge(room, rentS(runsS), runsS / (1 + runsS / tuning.wallHorizonS()));
+        double share = tenantValues.shareOfPrices(query.tenant(), valueOf(query));
+        return charge(pricesOf(query), room, share * rentS(runsS), share * runsS / (1 + runsS / tuning.wallHorizonS()));
     }
 
     @Override
     public Costs idle(Query query, AvailableCapacity room) {
-        return new Bill(1 / usdPerValue());
+        return new Bill(pricesOf(query).billMarkup() / usdPerValue());
+    }
+
+    @Override
+    public double valueNeeded(Query query, double excess, double charge) {
+        return tenantValues.valueNeeded(query.tenant(), valueOf(query), excess, charge);
     }
 
     @Override
     public double price(int resource, AvailableCapacity room) {
-        return charge(room, 1, 1).marginalCost(resource);
+        return charge(tuning.full(), room, 1, 1).marginalCost(resource);
     }
 
     @Override
@@ -89,7 +96,23 @@ public final class LearnedPricing implements Pricing, Tariff {
     }
 
     @Override
+    public double shortestS(Query query) {
+        return query.durationS() * Math.min(1, overruns.least(query.tenant()));
+    }
+
+    @Override
+    public double longestS(Query query) {
+        return query.durationS() * Math.max(1, overruns.most(query.tenant()));
+    }
+
+    @Override
+    public void reported(String id, double fullSpeedS) {
+        runTimes.reported(id, fullSpeedS);
+    }
+
+    @Override
     public void planned(Query query, double value, Verdict verdict, double nowS) {
+        tenantValues.add(query.tenant(), value);
         if (verdict instanceof Verdict.Place place) {
             usualValue.add(value);
             double surplus = usualValue.multiple(Math.max(
@@ -118,13 +141,13 @@ public final class LearnedPricing implements Pricing, Tariff {
         for (Decision.Blocker blocker : rejection.blockedBy()) {
             int resource = estate.resourceIndex(blocker.resource());
             double capacity = (double) estate.resource(resource).capacity();
-            levels.refused(resource, blame, perS * capacity / (double) Math.max(1, blocker.needed()));
+            levels.refused(resource, blame, perS * capacity / (double) Math.max(1, blocker.needed()), pricesOf(query));
         }
     }
 
     @Override
     public void admitted(Query query, Placement placement, double nowS) {
-        runTimes.started(query, nowS);
+        runTimes.started(query, placement.floor(), nowS);
     }
 
     @Override
@@ -148,10 +171,9 @@ public final class LearnedPricing implements Pricing, Tariff {
         }
     }
 
-    /** The first release cannot read these figures, so during an upgrade each cell goes by its own queries. */
     @Override
     public double[] newsFor(int cell) {
-        return estate.hasLevel(FeatureLevel.ONE) ? peers.newsFor(cell, this::notes, steppedAtS) : NO_NEWS;
+        return peers.newsFor(cell, this::notes, steppedAtS);
     }
 
     @Override
@@ -161,7 +183,7 @@ public final class LearnedPricing implements Pricing, Tariff {
 
     @Override
     public double[] notes() {
-        return levels.own.report(usualValue.get()).write();
+        return levels.own.report(usualValue).write();
     }
 
     @Override
@@ -179,17 +201,33 @@ public final class LearnedPricing implements Pricing, Tariff {
         levels.amend(later);
     }
 
+    private Tuning.Prices pricesOf(Query query) {
+        return estate.rulesOf(query.tenant()).finishWithinS(query) == null ? tuning.full() : tuning.floor();
+    }
+
+    private double valueOf(Query query) {
+        return estate.rulesOf(query.tenant()).value(query);
+    }
+
     private double rentS(double runsS) {
         return Tuning.REFERENCE_S * Math.pow(runsS / Tuning.REFERENCE_S, tuning.rentTaper());
     }
 
-    private Charge charge(AvailableCapacity room, double rentS, double wallS) {
-        return new Charge(levels, room, rentS * usualValue.get(), wallS * usualValue.get(), 1 / usdPerValue());
+    private Charge charge(Tuning.Prices prices, AvailableCapacity room, double rentS, double wallS) {
+        double scale = prices.markup() * usualValue.get();
+        return new Charge(
+                levels,
+                prices,
+                room,
+                rentS * scale,
+                wallS * scale,
+                prices.billMarkup() / usdPerValue(),
+                tuning.negligiblePrice() * usualValue.get());
     }
 
     private boolean isIdle(AvailableCapacity room) {
         for (int resource = 0; resource < levels.count(); resource++) {
-            if (room.used(resource) > 0) {
+            if (room.used(resource) > 0 || room.aboveFloors(resource) > 0) {
                 return false;
             }
         }

@@ -6,10 +6,12 @@ import java.util.Set;
  * Every tuned number of the default prices. They were fitted together to real and synthetic traffic, and the optimum is
  * flat: journal/prices.md has the evidence.
  *
- * @param site the curve of a site's cores
- * @param link the curve of a link. One transfer can take most of a link, so its wall is gentle and its refusals matter.
+ * @param full the prices of a query without a deadline
+ * @param floor those of a floor. A query that cannot buy one still has spare to run on, so they are higher. Their rent is
+ *     steeper, since a floor on a resource that is far from full takes nothing that spare does not give back.
  * @param admissionUsd what an ordinary admission is worth unless the topology says. Half as much refuses queries that a
  *     lightly loaded estate could move, and twice as much pays a tenth more for the same refusals.
+ * @param negligiblePrice in usual values. A route with the lowest bill is taken with no search if its links add no more.
  * @param trafficMemoryS how long an admission keeps the wall up. It is short, so that the wall follows a burst.
  * @param refusalMemoryS how long a refusal keeps the rent up: about as long as a hot spot lasts
  * @param crowdingMemoryS how long a spell near the wall keeps the rent up. It is long, since bursts come back.
@@ -21,16 +23,22 @@ import java.util.Set;
  * @param mostRentMultiple a refusal lifts the rent to at most this many times what that query could pay, so that like
  *     queries do not price each other out of free room, and retries of one huge query do not price out the rest
  * @param mostValueMultiple no query counts for more than this many usual ones, so that one outlier moves no price
+ * @param mostTenantMultiple to one tenant, the others' values count for at most this many times its own. At 10, a loud tenant
+ *     keeps two fifths of what it leaves of an overloaded site idle, and at 4 under a fifth.
  * @param valueMemoryQueries how many queries the usual value is taken over: enough that it jitters by only a few percent
  * @param runMemoryQueries how many runs a real running time is taken over. One run can at most double it.
  * @param planWeightQueries as how many runs the planned time counts, so that the first odd run does not decide
  * @param overdueMultiple a query that has run this many times longer than expected is learned from before it ends
  * @param herdQueries a cell guesses at the others' admissions only where more than this many come before their news
+ * @param spareCrowding how much of what queries want above their floors counts as fill, when crowding is measured
+ * @param overrunRuns how many of a tenant's latest runs its floors allow for
+ * @param fewestOverrunRuns a tenant with fewer runs than this reserves in full
  */
 record Tuning(
-        Curve site,
-        Curve link,
+        Prices full,
+        Prices floor,
         double admissionUsd,
+        double negligiblePrice,
         double trafficMemoryS,
         double refusalMemoryS,
         double crowdingMemoryS,
@@ -40,15 +48,28 @@ record Tuning(
         double patienceS,
         double mostRentMultiple,
         double mostValueMultiple,
+        double mostTenantMultiple,
         double valueMemoryQueries,
         double runMemoryQueries,
         double planWeightQueries,
         double overdueMultiple,
-        double herdQueries) {
+        double herdQueries,
+        double spareCrowding,
+        int overrunRuns,
+        int fewestOverrunRuns) {
     /** The running time whose rent is the same whatever the taper. It is a unit, and tunes nothing. */
     static final double REFERENCE_S = 100;
 
     private static final double NEVER = 1e100;
+
+    /**
+     * What one kind of query pays.
+     *
+     * @param link one transfer can take most of a link, so its wall is gentle and its refusals matter
+     * @param markup on the rent and the wall
+     * @param billMarkup on the transfer bill
+     */
+    record Prices(Curve site, Curve link, double markup, double billMarkup) {}
 
     /**
      * The price of one kind of resource. Heights are those of a full resource.
@@ -75,13 +96,17 @@ record Tuning(
                 double wallGrowth) {
             this(rentPerRefusal, rentPerCrowding, rentGrowth, wallPerTraffic, wallGrowth, Charge.height(rentGrowth, 0));
         }
+
+        Curve withRent(double perRefusal, double perCrowding, double growth) {
+            return new Curve(perRefusal, perCrowding, growth, wallPerTraffic, wallGrowth);
+        }
     }
 
     static Tuning without(Set<Mechanism> lacking) {
         double refusals = lacking.contains(Mechanism.REFUSALS) ? 0 : 1;
         double crowding = lacking.contains(Mechanism.CROWDING) ? 0 : 1;
         double wall = lacking.contains(Mechanism.WALL) ? 0 : 1;
-        return new Tuning(
+        Prices full = new Prices(
                 new Curve(
                         /* rentPerRefusal= */ 1 * refusals,
                         /* rentPerCrowding= */ 2.0 * crowding,
@@ -92,9 +117,21 @@ record Tuning(
                         /* rentPerRefusal= */ 8 * refusals,
                         /* rentPerCrowding= */ 0.015 * crowding,
                         /* rentGrowth= */ 5.8,
-                        /* wallPerTraffic= */ 0.06 * wall,
+                        /* wallPerTraffic= */ 0.068 * wall,
                         /* wallGrowth= */ 3.3),
+                /* markup= */ 1,
+                /* billMarkup= */ 1);
+        Prices floor = new Prices(
+                full.site.withRent(/* perRefusal= */ 2 * refusals, /* perCrowding= */ 0.9 * crowding, /* growth= */ 9),
+                full.link.withRent(
+                        /* perRefusal= */ 6 * refusals, /* perCrowding= */ 0.015 * crowding, /* growth= */ 8),
+                /* markup= */ 4.5,
+                /* billMarkup= */ 2.2);
+        return new Tuning(
+                full,
+                floor,
                 /* admissionUsd= */ 40,
+                /* negligiblePrice= */ 1e-4,
                 /* trafficMemoryS= */ 12,
                 /* refusalMemoryS= */ 90,
                 /* crowdingMemoryS= */ 500,
@@ -104,10 +141,14 @@ record Tuning(
                 /* patienceS= */ lacking.contains(Mechanism.PATIENCE) ? NEVER : 70,
                 /* mostRentMultiple= */ 1.2,
                 /* mostValueMultiple= */ 20,
+                /* mostTenantMultiple= */ 4,
                 /* valueMemoryQueries= */ 200,
                 /* runMemoryQueries= */ 30,
                 /* planWeightQueries= */ lacking.contains(Mechanism.RUN_TIMES) ? NEVER : 2,
                 /* overdueMultiple= */ 8,
-                /* herdQueries= */ lacking.contains(Mechanism.DAMPING) ? NEVER : 20);
+                /* herdQueries= */ lacking.contains(Mechanism.DAMPING) ? NEVER : 20,
+                /* spareCrowding= */ 0.75,
+                /* overrunRuns= */ 64,
+                /* fewestOverrunRuns= */ 8);
     }
 }

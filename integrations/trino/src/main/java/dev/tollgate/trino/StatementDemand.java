@@ -1,6 +1,7 @@
 package dev.tollgate.trino;
 
 import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.sizing.Usage;
@@ -30,7 +31,8 @@ record StatementDemand(RouterConfig config, Catalog catalog, Learner learner) {
                 size.durationS(),
                 1,
                 statement.user(),
-                Map.of("engine", "trino", "statement", statement.type()),
+                // A holder that follows no speeds is given no default deadline, and so reserves in full.
+                Map.of("engine", "trino", "statement", statement.type(), Holder.LABEL, "trino-router"),
                 null,
                 config.maxWaitS(),
                 null,

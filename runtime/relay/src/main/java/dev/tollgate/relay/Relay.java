@@ -2,82 +2,68 @@ package dev.tollgate.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.relay.hop.DataNode;
 import dev.tollgate.relay.hop.Forwarder;
+import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.transport.Address;
-import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
-import dev.tollgate.transport.Watched;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A running relay, put together from its configuration file. It keeps nothing on disk. */
-public final class Relay implements AutoCloseable {
-    /** A read holds at most about a megabyte. */
-    private static final Forwarder.Limits LIMITS = new Forwarder.Limits(512, -1);
+public final class Relay extends DataNode {
+    /** A stalled read holds up to about half of this. */
+    static final int HEAP_BYTES_PER_READ = 4 << 20;
+
+    /** Each takes two file descriptors. */
+    private static final int MOST_READS = 2048;
 
     private static final int DISK_THREADS = 16;
 
-    private final Deque<Runnable> stopSteps = new ArrayDeque<>();
+    private final long heapBytes;
 
-    private Relay() {}
+    private Relay(long heapBytes) {
+        this.heapBytes = heapBytes;
+    }
 
     /** Returns once it listens. */
     public static Relay start(Path configFile) throws IOException {
-        Relay relay = new Relay();
-        try {
-            relay.assemble(ConfigFile.watch(configFile));
-            return relay;
-        } catch (IOException | RuntimeException fault) {
-            relay.close();
-            throw fault;
-        }
+        return start(configFile, Runtime.getRuntime().maxMemory());
+    }
+
+    static Relay start(Path configFile, long heapBytes) throws IOException {
+        return start(new Relay(heapBytes), configFile);
     }
 
     @Override
-    public synchronized void close() {
-        while (!stopSteps.isEmpty()) {
-            stopSteps.pop().run();
-        }
-    }
-
-    private void assemble(Watched<NodeConfig> file) throws IOException {
-        stopSteps.push(file::close);
+    protected Handler<HttpServerRequest> assemble(Supplier<NodeConfig> file, @Nullable Tls tls, EventLoops loops)
+            throws IOException {
         NodeConfig config = file.get();
-        NodeConfig.Relay settings = requireNonNull(config.relay());
-        Tls tls = config.security() == null ? null : new Tls(config.security());
-        HttpServerOptions options =
-                new HttpServerOptions().setHttp2ClearTextEnabled(false).setTcpKeepAlive(true);
-        if (tls != null) {
-            stopSteps.push(tls::close);
-            tls.secureForClients(options);
-        }
-        EventLoops loops = new EventLoops();
-        stopSteps.push(loops::close);
+        NodeConfig.RelaySettings settings = requireNonNull(config.relay());
         Vertx vertx = loops.vertx();
+        Records.warmUp(config.founding());
 
         ExposedFiles files =
                 new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
-        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, LIMITS);
-        LeaseWatches leases =
-                new LeaseWatches(new Records(vertx, tls, settings.urls()), config.site(), settings.scale());
-        loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
-
+        int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
+        LinkRates rates = new LinkRates();
+        Forwarder forwarder =
+                Forwarder.sharingLinks(loops.next(), tls, file, files, new Forwarder.Limits(mostReads, -1), rates);
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
         loops.listenForClients(bulk, () -> forwarder.listen(bulk));
-        Address http = Address.parse(config.listen().http());
-        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder);
-        loops.listenForClients(
-                http,
-                () -> vertx.createHttpServer(options)
-                        .requestHandler(endpoints::serve)
-                        .listen(http.socketAddress()));
-        LoggerFactory.getLogger(Relay.class).info("{} listens at {}", config.name(), http);
+
+        Permits permits = new Permits(config.site(), settings.scale(), heapBytes / 8);
+        Records records = new Records(vertx, tls, settings.urls());
+        Topologies topologies = new Topologies(vertx, records::topology, config.founding(), rates, settings.scale());
+        LeaseWatches leases = new LeaseWatches(records, topologies, permits);
+        loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
+        return new ReadEndpoints(vertx, leases, forwarder, files)::serve;
     }
 }

@@ -29,16 +29,15 @@ class RelayBenchmark {
         new Random(1).nextBytes(bytes);
         Files.write(data.resolve("file"), bytes);
         try (ThreeRelays rig =
-                new ThreeRelays(root, List.of(new ExposedFolder("d", "a", data.toString(), null, null)))) {
-            for (String route : List.of("ac", "ac", "abc")) {
-                rig.admit(route, 1_000_000_000, 60, route);
+                new ThreeRelays(root, List.of(new ExposedFolder("d", "a", data.toString(), null, null)), 256)) {
+            rig.setGbps(1000, 1000, 1000);
+            rig.admit("two", 1_000_000_000, 600, "ac");
+            rig.admit("three", 1_000_000_000, 600, "abc");
+            rig.admitOnSpare("two-on-spare", 1e6, 1, "ac");
+            for (String id : List.of("two", "two", "three", "two-on-spare")) {
                 for (int readers : new int[] {1, 8, 64}) {
                     System.out.printf(
-                            Locale.ROOT,
-                            "route %s, %d readers: %.1f Gbit/s%n",
-                            route,
-                            readers,
-                            gbps(rig, route, readers));
+                            Locale.ROOT, "%s, %d readers: %.1f Gbit/s%n", id, readers, gbps(rig, id, readers));
                 }
             }
         }

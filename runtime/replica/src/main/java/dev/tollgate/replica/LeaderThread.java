@@ -1,14 +1,15 @@
 package dev.tollgate.replica;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.WakeUp;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +46,7 @@ final class LeaderThread implements AutoCloseable {
     }
 
     private final Inbox inbox = new Inbox();
+    private final WakeUp requestsWait = new WakeUp(this::wake);
     private final long originNanos = System.nanoTime();
     private final AtomicLong lostEpoch = new AtomicLong(NO_EPOCH);
     private final Consensus consensus;
@@ -76,13 +78,13 @@ final class LeaderThread implements AutoCloseable {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
         } else if (isShed(request)) {
-            reply.accept(Leader.OVERLOADED);
+            reply.accept(Answer.OVERLOADED);
         } else if (!enqueue(request, reply)) {
             reply.accept(OVERLOADED);
         } else if (closed) {
             inbox.refuseAll(NOT_LEADING);
         } else {
-            wake();
+            requestsWait.request();
         }
     }
 
@@ -181,7 +183,8 @@ final class LeaderThread implements AutoCloseable {
             }
             LOG.info("Leading in epoch {}.", epoch);
         } else {
-            leader.applied(applied, nowMicros());
+            Leader serving = leader;
+            WakeUp.gathering(() -> serving.applied(applied, nowMicros()));
         }
     }
 

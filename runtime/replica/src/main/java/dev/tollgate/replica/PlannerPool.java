@@ -13,17 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Threads that help the leader's through about a millisecond of work. Waking a thread can take much of that, so work is
- * claimed piece by piece, and the leader never waits for a helper that has not begun.
+ * claimed a little at a time, and the leader never waits for a helper that has not begun.
  */
-final class PlannerPool {
-    private static final int MOST_HELPERS = 3;
+public final class PlannerPool {
+    private static final int MOST_HELPERS = 7;
+
+    /** Hands that claimed single pieces would fight for the counter, and for neighbouring results. */
+    private static final int CLAIMS_PER_JOB = 48;
 
     private final int helpers;
     private final Executor threads;
 
-    /** The replica's other threads need most of the cores. */
-    PlannerPool(int cores) {
-        helpers = Math.min(MOST_HELPERS, cores / 2 - 1);
+    /** The replica's other threads need some of the cores, though helpers work only in short spurts. */
+    public PlannerPool(int cores) {
+        helpers = Math.min(MOST_HELPERS, cores * 3 / 4 - 1);
         threads = new ThreadPoolExecutor(
                 0,
                 Math.max(1, helpers),
@@ -35,7 +38,7 @@ final class PlannerPool {
     }
 
     /** As {@link dev.tollgate.admission.Outbox#sideBySide}. It throws what a hand threw, once all are done. */
-    void share(int pieces, List<IntConsumer> hands) {
+    public void share(int pieces, List<IntConsumer> hands) {
         Job job = new Job(pieces, hands);
         for (int helper = 0; helper < Math.min(helpers, hands.size() - 1); helper++) {
             threads.execute(job::work);
@@ -48,7 +51,7 @@ final class PlannerPool {
     }
 
     private static final class Job {
-        /** The pieces and the caller arrive. It spins for a moment before it sleeps. */
+        /** The claims and the caller arrive. It spins for a moment before it sleeps. */
         final Phaser done;
 
         volatile @Nullable Throwable fault;
@@ -56,19 +59,23 @@ final class PlannerPool {
         private final AtomicInteger nextHand = new AtomicInteger();
         private final AtomicInteger nextPiece = new AtomicInteger();
         private final int pieces;
+        private final int piecesPerClaim;
         private final List<IntConsumer> hands;
 
         Job(int pieces, List<IntConsumer> hands) {
-            done = new Phaser(pieces + 1);
+            piecesPerClaim = pieces / CLAIMS_PER_JOB + 1;
+            done = new Phaser((pieces + piecesPerClaim - 1) / piecesPerClaim + 1);
             this.pieces = pieces;
             this.hands = hands;
         }
 
         void work() {
             int hand = nextHand.getAndIncrement();
-            for (int piece; hand < hands.size() && (piece = nextPiece.getAndIncrement()) < pieces; ) {
+            for (int first; hand < hands.size() && (first = nextPiece.getAndAdd(piecesPerClaim)) < pieces; ) {
                 try {
-                    hands.get(hand).accept(piece);
+                    for (int piece = first; piece < Math.min(pieces, first + piecesPerClaim); piece++) {
+                        hands.get(hand).accept(piece);
+                    }
                 } catch (RuntimeException | Error thrown) {
                     fault = thrown;
                 }

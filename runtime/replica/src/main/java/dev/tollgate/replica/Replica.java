@@ -3,12 +3,14 @@ package dev.tollgate.replica;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Event;
@@ -61,6 +63,7 @@ public final class Replica implements AutoCloseable {
     private final Consensus consensus;
     private final LeaderThread leaderThread;
     private final Inquiries inquiries;
+    private final HeapShare heapShare;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
     public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
@@ -103,6 +106,7 @@ public final class Replica implements AutoCloseable {
             }
             throw explain("cannot start", fault);
         }
+        heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
                 (opening, now) ->
@@ -159,6 +163,11 @@ public final class Replica implements AutoCloseable {
         return consensus.isDamaged();
     }
 
+    /** Whether its disk or its share of the processor is far slower than the rest of the cell's. */
+    public boolean isSlow() {
+        return consensus.isSlow();
+    }
+
     /**
      * The events that this replica has applied, which on a follower may lag. It reads the disk, and so may block.
      *
@@ -170,6 +179,20 @@ public final class Replica implements AutoCloseable {
         } catch (CompletionException | RejectedExecutionException fault) {
             throw new IllegalStateException("The history is closed.", fault);
         }
+    }
+
+    /** Like {@link #events}, but the page ends early once its events are large. Only an empty one marks the end. */
+    public List<Event> page(long after, int limit) {
+        return consensus.history().page(after, limit);
+    }
+
+    /** What this replica has applied about an ID. It may read the disk. */
+    public @Nullable Decided find(String id) {
+        return consensus.history().find(id);
+    }
+
+    public HeapShare heapShare() {
+        return heapShare;
     }
 
     /** The last entry that this replica knows to be committed. Every answer so far rests on it, or on earlier ones. */
@@ -260,6 +283,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public void fault(String what, RuntimeException cause) {
             LOG.error(what, cause);
+        }
+
+        @Override
+        public LeaseMemory leaseMemory() {
+            return heapShare;
         }
 
         @Override

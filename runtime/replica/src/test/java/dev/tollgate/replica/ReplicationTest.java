@@ -106,7 +106,8 @@ class ReplicationTest {
 
     @Test
     void aSilentLeaderIsReplacedWithoutWaitingForRatisToLook() throws IOException {
-        RaftTuning sleepy = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20, Duration.ofDays(1));
+        RaftTuning sleepy =
+                new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20, Duration.ofDays(1), Duration.ZERO);
         try (TestCell cell = new TestCell(root, 3, sleepy, 0).startAll()) {
             List<Decision> decisions = cell.admit("a", 10);
             cell.awaitAgreement();

@@ -10,11 +10,14 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -39,21 +43,26 @@ import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
 
 /** Real replicas in one process, on real sockets and disks. Replica 0 is the preferred leader. */
-final class TestCell implements AutoCloseable {
-    static final RaftTuning SMALL = new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000);
+public final class TestCell implements AutoCloseable {
+    public static final RaftTuning SMALL = new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000);
     static final RaftTuning PLAIN = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20);
 
-    /** A round trip that leaves out the relays. */
+    /** A round trip that leaves out the proxies. */
     static final long DIRECT = -2;
 
+    /** Long enough for a side that wrongly can to elect a leader, since a cut refuses connections at once. */
+    private static final long CUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
     private final Path root;
+    private final String host;
+    private final List<Decision> admitted = new CopyOnWriteArrayList<>();
     private final RaftTuning tuning;
     private final long delayMs;
     private ClusterConfig config;
     private int listed;
     private final Map<Integer, Path> folders = new HashMap<>();
     private final int[] ports;
-    private final Relay[][] relays;
+    private final CuttableProxy[][] proxies;
     private final Map<Integer, Replica> running = new ConcurrentHashMap<>();
     private final Set<Integer> founders = new HashSet<>();
     final Map<Integer, NodeConfig.Security> security = new HashMap<>();
@@ -62,13 +71,18 @@ final class TestCell implements AutoCloseable {
     Position witnessed;
 
     TestCell(Path root, int size, RaftTuning tuning, long roundTripMs) throws IOException {
+        this(root, "127.0.0.1", size, tuning, roundTripMs);
+    }
+
+    public TestCell(Path root, String host, int size, RaftTuning tuning, long roundTripMs) throws IOException {
+        this.host = host;
         this.root = root;
         this.tuning = tuning;
         delayMs = roundTripMs / 2;
         config = Samples.charter(size);
         listed = size;
         ports = new int[size];
-        relays = new Relay[size][size];
+        proxies = new CuttableProxy[size][size];
         for (int replica = 0; replica < size; replica++) {
             move(replica);
             founders.add(replica);
@@ -76,7 +90,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Leaves the later replicas out of the founding, and out of every configuration until {@link #listAll}. */
-    TestCell foundedWith(int size) {
+    public TestCell foundedWith(int size) {
         Cell whole = config.cells().get(0);
         config = ClusterConfig.found(
                 config.topology(),
@@ -88,6 +102,13 @@ final class TestCell implements AutoCloseable {
 
     void listAll() {
         listed = ports.length;
+    }
+
+    /** Lists all five everywhere, and starts those that do not run. */
+    public void grow() throws IOException {
+        listAll();
+        running.forEach((replica, up) -> up.readdress(config(replica)));
+        start(IntStream.range(0, listed).filter(replica -> get(replica) == null).toArray());
     }
 
     /** Gives a replica a new address and folder, and returns its old process, which runs on. */
@@ -108,27 +129,29 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Gives a replica a new address. */
-    void move(int replica) throws IOException {
+    public void move(int replica) throws IOException {
         ports[replica] = freePort();
-        for (Relay[] from : relays) {
+        for (CuttableProxy[] from : proxies) {
             IOUtils.cleanup(null, from[replica]);
-            from[replica] = new Relay(ports[replica], delayMs);
+            from[replica] = new CuttableProxy(new InetSocketAddress(host, ports[replica]), delayMs);
         }
     }
 
     /** Below the range from which the system picks, so that no connection takes it while its replica is down. */
-    private static int freePort() {
+    private int freePort() {
         while (true) {
             int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getByName(host))) {
+                if (IntStream.of(ports).noneMatch(given -> given == port)) {
+                    return socket.getLocalPort();
+                }
             } catch (IOException taken) {
                 Thread.onSpinWait();
             }
         }
     }
 
-    NodeConfig config(int replica) {
+    public NodeConfig config(int replica) {
         List<NodeConfig.Peer> peers = IntStream.range(0, listed)
                 .filter(other -> other != replica)
                 .mapToObj(other -> new NodeConfig.Peer(
@@ -137,7 +160,7 @@ final class TestCell implements AutoCloseable {
                         "s" + other,
                         "eu",
                         "127.0.0.1:1",
-                        delayMs < 0 ? "127.0.0.1:" + ports[other] : relays[replica][other].address(),
+                        delayMs < 0 ? host + ":" + ports[other] : proxies[replica][other].address(),
                         null))
                 .toList();
         return new NodeConfig(
@@ -146,13 +169,13 @@ final class TestCell implements AutoCloseable {
                 "s" + replica,
                 "eu",
                 folder(replica).toString(),
-                new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:" + ports[replica]),
+                new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", host + ":" + ports[replica]),
                 config,
                 peers,
                 security.get(replica));
     }
 
-    Path folder(int replica) {
+    public Path folder(int replica) {
         return folders.getOrDefault(replica, root.resolve("r" + replica));
     }
 
@@ -170,15 +193,12 @@ final class TestCell implements AutoCloseable {
         return this;
     }
 
-    void start(int... replicas) throws IOException {
+    public void start(int... replicas) throws IOException {
         for (int replica : replicas) {
             Replica.Network agents =
                     new HealthySites(echo -> Optional.ofNullable(get(replica)).ifPresent(up -> up.receive(echo)));
-            Path ticket = FoundingTicket.of(Files.createDirectories(root), "r" + replica);
-            if (founders.remove(replica)) {
-                Files.write(ticket, new byte[0]);
-            }
-            Replica started = Replica.start(config(replica), ticket, FirstCopy.POLICY, agents, tuning);
+            handOutTicket(replica);
+            Replica started = Replica.start(config(replica), ticket(replica), FirstCopy.POLICY, agents, tuning);
             if (witnessed != null) {
                 started.witnessed("agent", witnessed);
             }
@@ -187,8 +207,26 @@ final class TestCell implements AutoCloseable {
         }
     }
 
+    public Path ticket(int replica) {
+        return FoundingTicket.of(root, "r" + replica);
+    }
+
+    /** Otherwise each founder gets its ticket as it first starts. */
+    public void handOutTickets() throws IOException {
+        for (int replica = 0; replica < ports.length; replica++) {
+            handOutTicket(replica);
+        }
+    }
+
+    private void handOutTicket(int replica) throws IOException {
+        Files.createDirectories(root);
+        if (founders.remove(replica)) {
+            Files.write(ticket(replica), new byte[0]);
+        }
+    }
+
     /** Side by side, since Ratis takes seconds to close. */
-    void stop(int... replicas) {
+    public void stop(int... replicas) {
         IntStream.of(replicas)
                 .mapToObj(running::remove)
                 .map(replica -> CompletableFuture.runAsync(replica::close, task -> new Thread(task).start()))
@@ -200,20 +238,60 @@ final class TestCell implements AutoCloseable {
         FileUtils.deleteFully(folder(replica));
     }
 
-    Replica get(int replica) {
+    public Replica get(int replica) {
         return running.get(replica);
     }
 
-    void setCut(int replica, boolean cut) {
+    public void setCut(int replica, boolean cut) {
         for (int other = 0; other < ports.length; other++) {
-            relays[replica][other].setCut(cut);
-            relays[other][replica].setCut(cut);
+            proxies[replica][other].setCut(cut);
+            proxies[other][replica].setCut(cut);
         }
+    }
+
+    /** Parts that side from the rest, and heals every other cut. */
+    public void cutOff(List<Integer> side) {
+        for (int from = 0; from < ports.length; from++) {
+            for (int to = 0; to < ports.length; to++) {
+                proxies[from][to].setCut(side.contains(from) != side.contains(to));
+            }
+        }
+    }
+
+    CuttableProxy proxy(int from, int to) {
+        return proxies[from][to];
+    }
+
+    /** Cuts off a minority of the voters, and submits on both sides. Only the majority may answer. */
+    public Decision decideWithout(List<Integer> minority, String id) {
+        cutOff(minority);
+        long start = System.nanoTime();
+        Map<Boolean, Decision> byMinority = new ConcurrentHashMap<>();
+        awaitTrue(() -> {
+            running.forEach((replica, up) -> up.request(new Request.Submit(Samples.query(id), 10_000), answer -> {
+                if (answer instanceof Answer.Recorded recorded) {
+                    byMinority.putIfAbsent(
+                            minority.contains(replica), recorded.record().decision());
+                }
+            }));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            return byMinority.containsKey(false) && System.nanoTime() - start > CUT_NANOS;
+        });
+        assertThat(byMinority.get(true))
+                .as("what %s decided while cut off", minority)
+                .isNull();
+        return byMinority.get(false);
+    }
+
+    public void changeLeader() {
+        decideWithout(List.of(leader()), "deposed" + admitted.size());
+        cutOff(List.of());
+        awaitAgreement();
     }
 
     /** Cuts only the connections that the replica itself opens. */
     void setMute(int replica, boolean mute) {
-        Arrays.stream(relays[replica]).forEach(relay -> relay.setCut(mute));
+        Arrays.stream(proxies[replica]).forEach(proxy -> proxy.setCut(mute));
     }
 
     Answer ask(int replica, Request request) {
@@ -228,7 +306,7 @@ final class TestCell implements AutoCloseable {
                 .findFirst();
     }
 
-    int leader() {
+    public int leader() {
         return await(this::findLeader);
     }
 
@@ -236,20 +314,51 @@ final class TestCell implements AutoCloseable {
     Answer ask(Request request) {
         return await(() -> running.keySet().stream()
                 .map(replica -> ask(replica, request))
-                .filter(answer -> !(answer instanceof Answer.Unavailable))
+                .filter(answer -> !(answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded))
                 .findFirst());
     }
 
     /** Admits PREFIX0, PREFIX1... and returns the decisions. */
-    List<Decision> admit(String prefix, int count) {
+    public List<Decision> admit(String prefix, int count) {
         return IntStream.range(0, count)
                 .mapToObj(number -> ask(new Request.Submit(Samples.query(prefix + number), 10_000)))
                 .map(answer -> ((Answer.Recorded) answer).record().decision())
                 .peek(decision -> assertThat(decision).isInstanceOf(Decision.Admission.class))
+                .peek(admitted::add)
                 .toList();
     }
 
-    void assertKeeps(List<Decision> decisions) {
+    /** All that {@link #admit} has returned. */
+    public List<Decision> admitted() {
+        return admitted;
+    }
+
+    /** Admits until that replica's log has lost that entry. */
+    public void admitUntilPurged(int replica, long index) {
+        awaitTrue(() -> {
+            admit("fill" + admitted.size() + "-", 20);
+            return firstIndex(replica) > index;
+        });
+    }
+
+    private long firstIndex(int replica) {
+        try {
+            return Folders.list(DataFolder.existing(folder(replica)).log()).stream()
+                    .map(file -> file.getFileName().toString())
+                    .filter(name -> name.startsWith("log_"))
+                    .mapToLong(name -> Long.parseLong(name.replaceFirst("[a-z_]+([0-9]+).*", "$1")))
+                    .min()
+                    .orElse(0);
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    public static void awaitCommitted(Replica replica, Position entry) {
+        awaitTrue(() -> replica.committed().reaches(entry));
+    }
+
+    public void assertKeeps(List<Decision> decisions) {
         for (Decision decision : decisions) {
             assertThat(ask(new Request.Get(decision.id())))
                     .isInstanceOfSatisfying(
@@ -259,7 +368,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Waits until every running replica has caught up and has the leader's history. */
-    void awaitAgreement() {
+    public void awaitAgreement() {
         long seq = ((Answer.Synced) ask(new Request.Sync())).seq();
         for (Replica replica : running.values()) {
             awaitTrue(() -> replica.obstacle() == null && history(replica).size() >= seq);
@@ -305,6 +414,6 @@ final class TestCell implements AutoCloseable {
     @Override
     public void close() {
         stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
-        Arrays.stream(relays).forEach(from -> IOUtils.cleanup(null, from));
+        Arrays.stream(proxies).forEach(from -> IOUtils.cleanup(null, from));
     }
 }

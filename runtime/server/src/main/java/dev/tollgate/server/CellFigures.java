@@ -49,10 +49,10 @@ final class CellFigures {
     private List<MetricSnapshot> all() {
         int known = Math.min(estate.resourceCount(), report.reserved().length);
         int[] owned = IntStream.of(estate.ownedBy(report.cell()))
-                .filter(index -> index < known && estate.isOpen(index))
+                .filter(index -> index < known && estate.isOpen(index) && !estate.isLifted(index))
                 .toArray();
         int[] held = IntStream.range(0, known)
-                .filter(estate::isOpen)
+                .filter(index -> estate.isOpen(index) && !estate.isLifted(index))
                 .filter(index -> estate.resource(index).owner() == report.cell() || report.borrowed()[index] > 0)
                 .toArray();
         return List.of(
@@ -86,11 +86,11 @@ final class CellFigures {
                                 cell.add("resource", estate.resource(index).name()))));
     }
 
-    private static GaugeDataPointSnapshot point(double value, Labels labels) {
+    static GaugeDataPointSnapshot point(double value, Labels labels) {
         return GaugeDataPointSnapshot.builder().value(value).labels(labels).build();
     }
 
-    private static MetricSnapshot gauge(String name, String help, Stream<GaugeDataPointSnapshot> points) {
+    static MetricSnapshot gauge(String name, String help, Stream<GaugeDataPointSnapshot> points) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name("tollgate_" + name).help(help);
         points.forEach(gauge::dataPoint);

@@ -8,17 +8,17 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
+import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.server.usage.UsageIndex;
+import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The real replica, with its log on disk, as a node uses it. */
 public final class DurableReplica implements LocalReplica {
-    private static final Duration USAGE_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration USAGE_PATIENCE = Duration.ofSeconds(5);
 
     private final Replica replica;
     private final UsageIndex usage;
@@ -34,7 +34,10 @@ public final class DurableReplica implements LocalReplica {
     private DurableReplica(NodeConfig config, Replica replica) {
         this.replica = replica;
         usage = new UsageIndex(
-                Path.of(requireNonNull(config.dataDir()), "usage"), replica::events, UsageIndex.BLOCK_EVENTS);
+                Path.of(requireNonNull(config.dataDir()), "usage"),
+                replica::page,
+                replica::find,
+                UsageIndex.BLOCK_SIZE);
         usage.start(() -> replica.obstacle() == null);
     }
 
@@ -72,13 +75,23 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-    public List<Event> events(long after, int limit) {
-        return replica.events(after, limit);
+    public boolean isSlow() {
+        return replica.isSlow();
     }
 
     @Override
-    public @Nullable Usage usage(Instant from, Instant to) throws IOException {
-        return usage.sum(from, to, USAGE_PATIENCE);
+    public List<Event> events(long after, int limit) {
+        return replica.page(after, limit);
+    }
+
+    @Override
+    public Usage.@Nullable Page usage(UsageRange range) {
+        return usage.page(range, USAGE_PATIENCE);
+    }
+
+    @Override
+    public HeapShare heapShare() {
+        return replica.heapShare();
     }
 
     @Override

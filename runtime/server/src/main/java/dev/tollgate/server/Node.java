@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.replica.HeapShare;
 import dev.tollgate.server.http.Authenticator;
 import dev.tollgate.server.http.HttpFront;
 import dev.tollgate.server.http.Metrics;
@@ -11,11 +12,17 @@ import dev.tollgate.server.http.WarmUp;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.server.spare.AgentSpare;
+import dev.tollgate.server.spare.SpareThread;
+import dev.tollgate.server.spare.Speeds;
+import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.HostNames;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
+import dev.tollgate.transport.Starvation;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Watched;
@@ -54,6 +61,7 @@ public final class Node implements AutoCloseable {
 
     /** Returns once it listens. {@code /health} says when it is ready. */
     public static Node start(Path configFile, ReplicaStarter replicas) throws IOException {
+        HostNames.followChanges();
         Node node = new Node();
         try {
             node.assemble(node.keep(ConfigFile.watch(configFile)), replicas);
@@ -87,8 +95,14 @@ public final class Node implements AutoCloseable {
         Switchboard switchboard = new Switchboard(loops, config, tls);
         ClusterRouter cluster = ClusterRouter.of(switchboard, config);
         switchboard.start();
+        stopSteps.push(switchboard::stopReading);
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
-        LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
+        SpareThread spareThread = new SpareThread();
+        stopSteps.push(spareThread::close);
+        Speeds speeds = new Speeds(spareThread, cluster, switchboard);
+        AgentSpare siteSpare = health == null ? null : serveAsAgent(config, switchboard, spareThread, health);
+        routeSpare(switchboard, speeds, siteSpare);
+        LocalReplica replica = health == null ? serveAsReplica(config, cluster, switchboard, replicas) : null;
         if (replica != null) {
             new Standby(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
         }
@@ -106,10 +120,16 @@ public final class Node implements AutoCloseable {
             if (health != null) {
                 health.follow(changed);
             }
+            if (siteSpare != null) {
+                siteSpare.follow(changed);
+            }
         });
-        Metrics metrics = new Metrics(() -> CellFigures.gather(cluster, replica));
+        Metrics metrics = new Metrics(() -> siteSpare == null
+                ? CellFigures.gather(cluster, replica)
+                : siteSpare.figures().thenApply(SpareFigures::of));
+        metrics.gauge("speed_queries", "Queries whose speeds this node follows", speeds::queriesKept);
         addGauges(metrics, config, switchboard, replica, tls);
-        HttpFront front = new HttpFront(config, cluster, replica, gate, metrics);
+        HttpFront front = new HttpFront(config, cluster, replica, speeds, gate, metrics);
         front.listen(loops, Address.parse(config.listen().http()), tls);
         stopSteps.push(() -> {
             LOG.info("{} is stopping", config.name());
@@ -142,17 +162,26 @@ public final class Node implements AutoCloseable {
         return health;
     }
 
-    private @Nullable LocalReplica takeRole(
-            NodeConfig config,
-            ClusterRouter cluster,
-            Switchboard switchboard,
-            ReplicaStarter replicas,
-            @Nullable SiteHealth health)
+    private static AgentSpare serveAsAgent(
+            NodeConfig config, Switchboard switchboard, SpareThread thread, SiteHealth health) {
+        AgentSpare spare = new AgentSpare(config, thread, switchboard, health::healthyMillicores);
+        switchboard.serveAsAgent(health::healthyMillicores, spare::hear);
+        return spare;
+    }
+
+    private static void routeSpare(Switchboard switchboard, Speeds speeds, @Nullable AgentSpare site) {
+        switchboard.whenSpare((message, back) -> {
+            if (message instanceof SpareMessage.Offers offers) {
+                speeds.hear(offers);
+            } else if (site != null) {
+                site.hear(message, back);
+            }
+        });
+    }
+
+    private LocalReplica serveAsReplica(
+            NodeConfig config, ClusterRouter cluster, Switchboard switchboard, ReplicaStarter replicas)
             throws IOException {
-        if (health != null) {
-            switchboard.serveAsAgent(health::healthyMillicores);
-            return null;
-        }
         if (config.role() != NodeConfig.Role.REPLICA || config.cell() == null) {
             throw new InvalidInputException("role", "is not one that this command runs. Use replica or agent.");
         }
@@ -197,6 +226,7 @@ public final class Node implements AutoCloseable {
         Runtime jvm = Runtime.getRuntime();
         metrics.gauge("heap_used_bytes", "Heap in use, garbage included", () -> jvm.totalMemory() - jvm.freeMemory());
         metrics.gauge("heap_limit_bytes", "The most heap that the process may use", jvm::maxMemory);
+        metrics.gauge("starved", "1 while it is kept from the processor", () -> Starvation.stallMs() > 0 ? 1 : 0);
         metrics.gauge("open_calls", "Requests that wait for a leader's answer", switchboard::openCalls);
         metrics.gauge("mesh_connections", "Sound connections that this node dialled", switchboard::provenConnections);
         metrics.gauge(
@@ -207,10 +237,16 @@ public final class Node implements AutoCloseable {
             metrics.gauge(
                     "replica_leads", "1 at a cell's leader", () -> config.name().equals(replica.leader()) ? 1 : 0);
             metrics.gauge("replica_damaged", "1 while a stored file is damaged", () -> replica.isDamaged() ? 1 : 0);
+            metrics.gauge("replica_slow", "1 while far slower than its cell", () -> replica.isSlow() ? 1 : 0);
             File data = new File(requireNonNull(config.dataDir()));
             metrics.gauge("disk_free_bytes", "What the replica may still write", data::getUsableSpace);
             metrics.gauge("disk_total_bytes", "The size of the volume that holds its data", data::getTotalSpace);
             metrics.gauge("replica_caught_up", "1 once it may vote", () -> replica.obstacle() == null ? 1 : 0);
+        }
+        HeapShare leases = replica == null ? null : replica.heapShare();
+        if (leases != null) {
+            metrics.gauge("lease_memory_bytes", "The heap that the cell's live leases count for", leases::usedBytes);
+            metrics.gauge("lease_memory_limit_bytes", "Near it, new queries get 429", leases::limitBytes);
         }
         if (tls != null) {
             metrics.gauge(

@@ -73,6 +73,19 @@ class ApiTest {
     }
 
     @Test
+    void aQueryWithNoDeadlineHasFullSpeedWhileItsLeaseIsHeld() throws Exception {
+        String path = "/v1/queries/whole@fra";
+        assertThat(iad.post(path + "/speed", "").status()).isEqualTo(404);
+        fra.put(path, query(""));
+        Reply speed = iad.post(path + "/speed", "");
+        assertThat(List.of(speed.at("/speed"), speed.at("/floor"), speed.at("/cores/fra")))
+                .containsExactly("1.0", "1.0", "4.0");
+        iad.post(path + "/complete", "");
+        assertThat(iad.post(path + "/speed", "").status()).isEqualTo(409);
+        await(() -> fra.get("/metrics").text().contains("tollgate_spare_serving 1.0"));
+    }
+
+    @Test
     void aQueryThatWaitsIsPendingUntilItIsCancelled() {
         String large = query("")
                 .replace("4}", "70}")
@@ -100,6 +113,7 @@ class ApiTest {
         assertThat(fra.put("/v1/queries/l5@fra?timeout_s=1", patient).status()).isEqualTo(202);
 
         assertThat(listed("state=running")).containsExactly("l1@iad", "l2@fra");
+        assertThat(listed("id_prefix=l2")).containsExactly("l2@fra");
         assertThat(listed("site=iad")).containsExactly("l2@fra");
         assertThat(listed("state=refused")).containsExactly("l4@iad", "l3@fra");
         assertThat(listed("state=refused&reason=no_capacity&site=fra")).containsExactly("l3@fra");

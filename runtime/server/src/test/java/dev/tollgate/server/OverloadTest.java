@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.ActivityView;
 import java.io.ByteArrayInputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +83,27 @@ class OverloadTest {
         leader.holds = request -> false;
         leader.held.forEach(held -> held.reply().accept(ScriptedReplica.admission("q")));
         await(() -> agent.put("/v1/queries/more@fra", query("")).status() == 200);
+    }
+
+    @Test
+    void callersOfActivityShareTheLeadersWork() throws Exception {
+        leader.holds = Request.ReadActivity.class::isInstance;
+        List<CompletableFuture<Calls.Reply>> callers = Stream.generate(() -> agent.send("GET", "/v1/activity", ""))
+                .limit(40)
+                .toList();
+        long[] none = new long[ActivityView.SLOTS];
+        Answer day = new Answer.Day(
+                new ActivityView(Instant.EPOCH, 300, Instant.EPOCH, none, none, List.of(), List.of(), List.of()));
+        int days = 0;
+        while (!callers.stream().allMatch(CompletableFuture::isDone)) {
+            ScriptedReplica.Held asked = leader.held.poll(50, TimeUnit.MILLISECONDS);
+            if (asked != null) {
+                asked.reply().accept(day);
+                days++;
+            }
+        }
+        assertThat(callers).allMatch(caller -> caller.join().status() == 200);
+        assertThat(days).isBetween(1, 20);
     }
 
     @Test

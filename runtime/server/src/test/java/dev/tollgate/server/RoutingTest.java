@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.server.Calls.Reply;
 import dev.tollgate.transport.Address;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class RoutingTest {
     private static final String READ = "/v1/queries/q@fra?timeout_s=30";
+    private static final String PATIENT =
+            "{\"max_wait_s\": 600, " + Calls.query("").substring(1);
 
     private final ScriptedReplica first = new ScriptedReplica("first");
     private final ScriptedReplica second = new ScriptedReplica("first");
@@ -59,6 +62,86 @@ class RoutingTest {
         nodes.stop("first");
         second.leader = "second";
         assertThat(reply.get().at("/id")).isEqualTo("second");
+    }
+
+    @Test
+    void soDoesABatchOnTheConnectionOfABusyLoop() throws Exception {
+        nodes.start(first, "first");
+        String reads = Calls.ops(IntStream.range(0, 200).mapToObj(number -> op("get", number + "@fra")));
+        assertThat(agent.post("/v1/batch?timeout_s=30", reads).statuses()).containsOnly(200);
+        // The shared connections to the two replicas are never more than two.
+        await(() -> {
+            agent.post("/v1/batch?timeout_s=30", reads);
+            return agent.get("/metrics").text().matches("(?s).*tollgate_mesh_connections [3-9].*");
+        });
+        first.holds = Request.Get.class::isInstance;
+        CompletableFuture<Reply> reply = agent.send("POST", "/v1/batch?timeout_s=30", reads);
+        await(() -> first.held.size() >= 200);
+        nodes.stop("first");
+        second.leader = "second";
+        assertThat(reply.get().json().findValuesAsText("id")).hasSize(200).containsOnly("second");
+    }
+
+    @Test
+    void aNewLeaderIsToldHowLongAnOpenSubmitHasWaited() throws Exception {
+        first.holds = second.holds = Request.Submit.class::isInstance;
+        nodes.start(first, "first");
+        var unused = agent.send("PUT", READ + "&waited_s=100", PATIENT);
+        long atFirst = waitedMs(first.held.take());
+        Thread.sleep(300);
+        nodes.stop("first");
+        second.leader = "second";
+        assertThat(atFirst).isBetween(100_000L, 160_000L);
+        assertThat(waitedMs(second.held.take())).isGreaterThanOrEqualTo(atFirst + 299);
+    }
+
+    @Test
+    void aNodeKnowsHowLongARepeatedSubmitHasWaitedIfItsCallerDoesNotSay() throws Exception {
+        first.holds = Request.Submit.class::isInstance;
+        nodes.start(first, "first");
+        assertThat(waitedWhenAnswered(PATIENT, Answer.OVERLOADED)).isLessThan(60_000);
+        Thread.sleep(300);
+        assertThat(waitedWhenAnswered(PATIENT, new Answer.Pending("q@fra", 200_000)))
+                .isBetween(299L, 60_000L);
+        assertThat(waitedWhenAnswered(PATIENT, Answer.OVERLOADED)).isBetween(200_000L, 260_000L);
+        assertThat(waitedWhenAnswered(PATIENT.replace("600", "700"), Answer.OVERLOADED))
+                .isLessThan(60_000);
+    }
+
+    @Test
+    void eachSubmitOfABatchSaysHowLongItHasWaited() throws Exception {
+        first.answers = request -> request instanceof Request.Submit submit
+                ? ScriptedReplica.admission("waited" + submit.waitedMs() / 100_000)
+                : null;
+        nodes.start(first, "first");
+        Reply reply = agent.batch(
+                waited(200, op("submit", "a@fra")),
+                op("submit", "b@fra"),
+                waited(-1, op("submit", "c@fra")),
+                waited(1, op("get", "d@fra")));
+        assertThat(reply.statuses()).containsExactly(200, 200, 400, 400);
+        assertThat(reply.json().findValuesAsText("id")).containsExactly("waited2", "waited0");
+        assertThat(reply.json().findValuesAsText("field")).containsExactly("waited_s", "waited_s");
+        for (String bad : List.of("-1", "NaN", "1e300", "soon")) {
+            assertThat(agent.put(READ + "&waited_s=" + bad, PATIENT).at("/field"))
+                    .isEqualTo("waited_s");
+        }
+    }
+
+    private long waitedWhenAnswered(String query, Answer answer) throws Exception {
+        CompletableFuture<Reply> reply = agent.send("PUT", READ, query);
+        ScriptedReplica.Held held = first.held.take();
+        held.reply().accept(answer);
+        reply.get();
+        return waitedMs(held);
+    }
+
+    private static long waitedMs(ScriptedReplica.Held held) {
+        return ((Request.Submit) held.request()).waitedMs();
+    }
+
+    private static String waited(double seconds, String op) {
+        return "{\"waited_s\": " + seconds + ", " + op.substring(1);
     }
 
     @Test

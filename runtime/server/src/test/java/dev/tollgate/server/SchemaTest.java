@@ -15,6 +15,7 @@ import dev.tollgate.model.Problem;
 import dev.tollgate.model.QueryList;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Speed;
 import dev.tollgate.model.TopologyView;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class SchemaTest {
     private static final Map<String, Class<?>> BODIES = Map.of(
             "Record", QueryRecord.class,
+            "Speed", Speed.class,
             "Capacity", CapacityView.class,
             "Events/properties/events/items", Event.class,
             "TopologyView", TopologyView.class,

@@ -71,9 +71,15 @@ class SecurityTest {
         for (String id : List.of("b:q@fra", "ab:q@fra", "a@fra", "q@fra", ":a:q@fra")) {
             assertThat(tenant.put("/v1/queries/" + id, query("")).status()).isEqualTo(403);
             assertThat(tenant.post("/v1/quote", query(id)).status()).isEqualTo(403);
-            assertThat(tenant.batch(op("get", id), op("renew", id), op("complete", id), op("cancel", id))
+            assertThat(tenant.batch(
+                                    op("get", id),
+                                    op("renew", id),
+                                    op("speed", id),
+                                    op("complete", id),
+                                    op("cancel", id))
                             .statuses())
                     .containsOnly(403);
+            assertThat(tenant.get("/v1/queries/" + id + "/speed").status()).isEqualTo(403);
         }
         assertThat(tenant.put("/v1/queries/a:q@fra", query("").replace("60,", "60, \"tenant\": \"b\","))
                         .at("/field"))
@@ -168,7 +174,11 @@ class SecurityTest {
         Calls tenant = as.apply(ofA);
         assertThat(tenant.get(refused).json().findValuesAsText("id")).containsExactly("a:1@fra");
         assertThat(tenant.get("/v1/activity").json().findValuesAsText("tenant")).containsExactly("a");
-        for (String other : List.of(refused + "&tenant=b", "/v1/activity?tenant=b", "/v1/queries/b:1@fra/query")) {
+        for (String other : List.of(
+                refused + "&tenant=b",
+                refused + "&id_prefix=a",
+                "/v1/activity?tenant=b",
+                "/v1/queries/b:1@fra/query")) {
             assertThat(tenant.get(other).status()).as(other).isEqualTo(403);
             assertThat(as.apply(scraper).get(other).status()).as(other).isEqualTo(403);
             assertThat(nobody.get(other).status()).as(other).isEqualTo(401);

@@ -55,7 +55,9 @@ public final class ConfigFile {
         Fields.present("founding", config.founding());
         NodeConfig.Listen listen = Fields.present("listen", config.listen());
         checkAddress("listen.http", listen.http());
-        checkAddress("listen.mesh", listen.mesh());
+        if (config.role() != Role.RELAY) {
+            checkAddress("listen.mesh", listen.mesh());
+        }
         if (config.role() == Role.REPLICA) {
             checkCell("cell", config.cell());
             Fields.present("data_dir", config.dataDir());
@@ -86,7 +88,9 @@ public final class ConfigFile {
             throw new InvalidInputException(path + "name", "repeats '" + peer.name() + "'. List each node once.");
         }
         Fields.present(path + "site", peer.site());
-        checkAddress(path + "mesh", peer.mesh());
+        if (peer.role() != Role.RELAY) {
+            checkAddress(path + "mesh", peer.mesh());
+        }
         if (Fields.present(path + "role", peer.role()) == Role.REPLICA) {
             Fields.present(path + "cell", peer.cell());
         }
@@ -132,7 +136,7 @@ public final class ConfigFile {
 
     private static NodeConfig withPathsFrom(Path file, NodeConfig config) {
         NodeConfig.Security security = config.security();
-        NodeConfig.Relay relay = config.relay();
+        NodeConfig.RelaySettings relay = config.relay();
         return new NodeConfig(
                 config.name(),
                 config.role(),
@@ -151,12 +155,13 @@ public final class ConfigFile {
                                 beside(file, security.tokens())),
                 relay == null
                         ? null
-                        : new NodeConfig.Relay(
+                        : new NodeConfig.RelaySettings(
                                 relay.folders().stream()
                                         .map(folder -> folder.givenIn(file))
                                         .toList(),
                                 relay.urls(),
-                                relay.scale()));
+                                relay.scale(),
+                                relay.spareUpTo()));
     }
 
     private static String beside(Path file, String path) {

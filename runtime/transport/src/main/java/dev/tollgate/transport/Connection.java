@@ -1,14 +1,13 @@
 package dev.tollgate.transport;
 
-import dev.tollgate.formats.Binary;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.parsetools.RecordParser;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,30 +35,35 @@ public final class Connection<T> {
 
     private final Context loop;
     private final String peer;
-    private final Class<T> type;
+    private final Codec<T> codec;
     private final Mesh.Receiver<T> receiver;
     private final Queue<T> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
-    private final AtomicBoolean flushDue = new AtomicBoolean();
+    private final WakeUp flushSoon;
+    private final ReceiptDelay receiptDelay = new ReceiptDelay();
     private final RecordParser parser = RecordParser.newFixed(HEADER_BYTES, this::read);
 
     private volatile long awaitedSinceMs = Monotonic.millis();
     private volatile long closedAtMs = NEVER;
     private volatile long lastSentMs = Monotonic.millis();
+    private volatile long lastFrameMs = Monotonic.millis();
     private volatile boolean everHeard;
 
+    private Predicate<T> copies = message -> false;
     private @Nullable NetSocket socket;
     private int framesSent;
     private int framesReceived;
+    private long lastReadMs;
     private boolean inFrame;
     private boolean receiptDue;
     private long lastReceiptMs = Monotonic.millis();
 
-    Connection(Context loop, String peer, Class<T> type, Mesh.Receiver<T> receiver) {
+    Connection(Context loop, String peer, Codec<T> codec, Mesh.Receiver<T> receiver) {
         this.loop = loop;
         this.peer = peer;
-        this.type = type;
+        this.codec = codec;
         this.receiver = receiver;
+        flushSoon = WakeUp.of(loop, this::flush);
         loop.runOnContext(ignored -> Patrol.of(loop).add(this));
     }
 
@@ -70,15 +74,42 @@ public final class Connection<T> {
         }
         queued.incrementAndGet();
         queue.add(message);
-        if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
-            loop.runOnContext(ignored -> flush());
-        }
+        flushSoon.request();
         return true;
+    }
+
+    /** {@link #send} and {@link #sendCopy}. Returns what the first does. */
+    public boolean sendTwice(T message) {
+        boolean sent = send(message);
+        sendCopy(message);
+        return sent;
+    }
+
+    /**
+     * For a small message that somebody waits for. Over a long path, sends it on a second connection, so that one lost
+     * packet does not delay it. Returns whether it did. The receiver may get both, and the later one out of order.
+     */
+    public boolean sendCopy(T message) {
+        return copies.test(message);
+    }
+
+    /** Called before the connection is shared. */
+    void useCopier(Copier copier, Predicate<T> second) {
+        copies = copier.filter(() -> receiptDelayMs() - RECEIPT_DELAY_MS, second);
     }
 
     /** For a caller that waits for a reply: keeps receipts coming, so that silence is noticed. */
     public void keepWatching() {
-        if (Monotonic.millis() - lastSentMs > OVERDUE_MS / 3 && awaitedSinceMs == NEVER) {
+        askForReceiptEvery(OVERDUE_MS / 3);
+    }
+
+    /** The usual time from a frame to its receipt, once the connection is {@linkplain #proven proven}. */
+    long receiptDelayMs() {
+        return receiptDelay.millis();
+    }
+
+    void askForReceiptEvery(long periodMs) {
+        if (Monotonic.millis() - lastSentMs > periodMs && awaitedSinceMs == NEVER) {
             lastSentMs = Monotonic.millis();
             loop.runOnContext(ignored -> write(new byte[0]));
         }
@@ -97,6 +128,11 @@ public final class Connection<T> {
     /** Whether the peer has shown that it receives, and nothing since suggests otherwise. */
     public boolean proven() {
         return everHeard && !doubtful();
+    }
+
+    /** For how long the peer has sent nothing but receipts. */
+    public long silentMs() {
+        return Monotonic.millis() - lastFrameMs;
     }
 
     boolean everHeard() {
@@ -137,10 +173,10 @@ public final class Connection<T> {
         }
     }
 
-    /** Called on the loop. Silence counts only since the loop's last stall. */
+    /** Called on the loop. Silence counts only since the loop's last stall, and the last bytes: a receipt may be behind them. */
     void closeIfSilent(long nowMs, long stalledAtMs) {
         long patienceMs = socket == null ? 2 * DEAD_MS : DEAD_MS;
-        if (Math.max(awaitedSinceMs, stalledAtMs) < nowMs - patienceMs) {
+        if (Math.max(Math.max(awaitedSinceMs, lastReadMs), stalledAtMs) < nowMs - patienceMs) {
             close("no receipt for " + patienceMs + " ms");
         } else if (Math.max(lastSentMs, lastReceiptMs) < nowMs - IDLE_MS) {
             close("idle");
@@ -148,9 +184,8 @@ public final class Connection<T> {
     }
 
     private void flush() {
-        flushDue.set(false);
         while (socket != null && !queue.isEmpty() && !socket.writeQueueFull()) {
-            write(Binary.encodeRun(this::takeQueued, FULL_FRAME_BYTES));
+            write(codec.encode(this::takeQueued, FULL_FRAME_BYTES));
         }
     }
 
@@ -167,6 +202,7 @@ public final class Connection<T> {
             framesSent++;
             lastSentMs = Monotonic.millis();
             awaitedSinceMs = Math.min(awaitedSinceMs, lastSentMs);
+            receiptDelay.sent(lastSentMs);
             socket.write(Buffer.buffer(HEADER_BYTES + body.length)
                     .appendInt(body.length)
                     .appendBytes(body));
@@ -174,6 +210,7 @@ public final class Connection<T> {
     }
 
     private void received(Buffer bytes) {
+        lastReadMs = Monotonic.millis();
         parser.handle(bytes);
         if (inFrame) {
             sendReceiptSoon(); // A long frame on a slow link is not silence.
@@ -193,6 +230,7 @@ public final class Connection<T> {
         }
         int length = record.getInt(0);
         if (length < 0) {
+            receiptDelay.confirmedAllBut((framesSent - length) & Integer.MAX_VALUE, Monotonic.millis());
             everHeard = true;
             awaitedSinceMs = length == receiptFor(framesSent) ? NEVER : Monotonic.millis();
         } else if (length == 0) {
@@ -207,7 +245,7 @@ public final class Connection<T> {
 
     private void deliver(byte[] frame) {
         try {
-            Binary.decodeRun(frame, type).forEach(message -> receiver.receive(message, this));
+            WakeUp.gathering(() -> codec.decode(frame).forEach(message -> receiver.receive(message, this)));
         } catch (RuntimeException fault) {
             refuse(fault.toString());
         }
@@ -220,6 +258,7 @@ public final class Connection<T> {
 
     private void countFrame() {
         framesReceived++;
+        lastFrameMs = Monotonic.millis();
         sendReceiptSoon();
     }
 

@@ -26,7 +26,7 @@ public record NodeConfig(
         ClusterConfig founding,
         List<Peer> peers,
         @Nullable Security security,
-        @Nullable Relay relay) {
+        @Nullable RelaySettings relay) {
 
     public NodeConfig(
             String name,
@@ -70,13 +70,13 @@ public record NodeConfig(
      * Where a node listens.
      *
      * @param http for clients
-     * @param mesh for other nodes
+     * @param mesh for other nodes. A relay has none.
      * @param raft for the other replicas of its cell
      * @param bulk a worker's or relay's, for the reads of its neighbours
      */
     public record Listen(
             String http,
-            String mesh,
+            @Nullable String mesh,
             @Nullable String raft,
             @Nullable String bulk) {
         public Listen(String http, String mesh, @Nullable String raft) {
@@ -96,7 +96,7 @@ public record NodeConfig(
             Role role,
             String site,
             @Nullable String cell,
-            String mesh,
+            @Nullable String mesh,
             @Nullable String raft,
             @Nullable String meshOverLink,
             @Nullable String bulk) {
@@ -117,15 +117,28 @@ public record NodeConfig(
      *
      * @param urls of the nodes that it asks about leases, in turn
      * @param scale one byte stands for this many of a reserved rate: 1, but for a testbed
+     * @param spareUpTo the share of a link's rate that spare bytes may fill, or null for all that is not headers
      */
-    public record Relay(List<ExposedFolder> folders, List<String> urls, double scale) {
-        public Relay {
+    public record RelaySettings(
+            List<ExposedFolder> folders,
+            List<String> urls,
+            double scale,
+            @Nullable Double spareUpTo) {
+        public RelaySettings {
             Fields.noNulls("folders", folders);
             if (Fields.noNulls("urls", urls).isEmpty()) {
                 throw new InvalidInputException("urls", "is empty. Give the URL of an agent or a replica.");
             }
             if (!(scale >= 1)) {
                 throw new InvalidInputException("scale", "must be at least 1. Give 1 on real links.");
+            }
+            checkSpareUpTo(spareUpTo);
+        }
+
+        public static void checkSpareUpTo(@Nullable Double share) {
+            if (share != null && !(share >= 0 && share <= 1)) {
+                throw new InvalidInputException(
+                        "spare_up_to", "is " + share + ". Give a share of a link, from 0 to 1.");
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.tollgate.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ public final class Peers {
         if (peer.role() == Role.REPLICA && peer.cell() != null) {
             add(replicasByCell, peer.cell(), peer);
         } else if (peer.role() == Role.AGENT) {
-            add(agentsBySite, peer.site(), peer.mesh());
+            add(agentsBySite, peer.site(), requireNonNull(peer.mesh()));
             if (peer.meshOverLink() != null) {
                 add(agentsOverLink, peer.site(), peer.meshOverLink());
             }

@@ -51,7 +51,7 @@ class ConnectionTest {
     @Test
     void aStallOfItsOwnLoopIsNotTakenForThePeersSilence() throws Exception {
         var loop = loops.next();
-        Connection<String> connection = new Connection<>(loop, address, String.class, (text, from) -> {});
+        Connection<String> connection = new Connection<>(loop, address, Codec.smile(String.class), (text, from) -> {});
         var client = loops.vertx().createNetClient();
         loop.runOnContext(ignored ->
                 client.connect(Address.parse(address).socketAddress()).onSuccess(connection::open));
@@ -71,6 +71,25 @@ class ConnectionTest {
                 Thread.sleep(5);
             }
             assertThat(connection.closed()).isFalse();
+        }
+    }
+
+    @Test
+    void aLongReplyOnASlowPathIsNotSilenceThoughReceiptsWaitBehindIt() throws Exception {
+        Connection<String> connection = mesh.to(address);
+        connection.send("a page, please");
+        try (Socket accepted = peer.accept()) {
+            accepted.setTcpNoDelay(true);
+            DataOutputStream out = new DataOutputStream(accepted.getOutputStream());
+            out.writeInt(1 << 20);
+            for (long endMs = Monotonic.millis() + 2 * Connection.DEAD_MS; Monotonic.millis() < endMs; ) {
+                out.write(0);
+                Thread.sleep(50);
+            }
+            assertThat(connection.closed()).isFalse();
+            while (!connection.closed()) {
+                Thread.sleep(5);
+            }
         }
     }
 

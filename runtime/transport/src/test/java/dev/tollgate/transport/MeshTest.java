@@ -3,6 +3,8 @@ package dev.tollgate.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.threadchecker.BlockedThreadChecker;
 import java.io.IOException;
@@ -13,13 +15,17 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,6 +73,26 @@ class MeshTest {
             }
             for (int number = 0; number < 4000; number++) {
                 assertThat(placesInTurn.take()).as("of a kilobyte each").isLessThan(200);
+            }
+        }
+    }
+
+    @Test
+    void aFarPeerGetsCopiesOverASecondConnection() throws Exception {
+        String address = freeAddress();
+        BlockingQueue<Connection<Note>> arrivals = new LinkedBlockingQueue<>();
+        Mesh.Receiver<Note> far = (note, from) -> {
+            LockSupport.parkNanos(150_000_000);
+            arrivals.add(from);
+        };
+        try (EventLoops peer = new EventLoops()) {
+            new Mesh<>(peer, null, Note.class, far).listen(Address.parse(address));
+            Set<Connection<Note>> used = new HashSet<>();
+            while (used.size() < 2) {
+                Connection<Note> first = mesh.to(address);
+                first.sendTwice(note(1));
+                used.add(arrivals.take());
+                assertThat(mesh.to(address)).isSameAs(first);
             }
         }
     }
@@ -179,6 +205,53 @@ class MeshTest {
                 assertThat(echoes.poll(10, TimeUnit.MILLISECONDS)).isNull();
             }
         }
+    }
+
+    @Test
+    void aPeerThatIsSlowButNeverSilentLosesItsTrafficToAQuickOne() throws Exception {
+        String first = freeAddress();
+        String second = freeAddress();
+        AtomicInteger stallMs = new AtomicInteger();
+        BlockingQueue<String> receivers = new LinkedBlockingQueue<>();
+        try (EventLoops slowLoops = new EventLoops()) {
+            Mesh.Receiver<Note> slow = (note, from) -> {
+                LockSupport.parkNanos(stallMs.get() * 1_000_000L);
+                receivers.add(first);
+            };
+            new Mesh<>(slowLoops, null, Note.class, slow).listen(Address.parse(first));
+            mesh.to(first).send(note(0));
+            await(mesh.to(first)::proven);
+            stallMs.set((int) Connection.OVERDUE_MS / 2);
+            new Mesh<>(loops, null, Note.class, (note, from) -> receivers.add(second)).listen(Address.parse(second));
+            for (int inARow = 0; inARow < 20; ) {
+                mesh.sendToAny(List.of(first, second), note(1));
+                inARow = receivers.take().equals(second) ? inARow + 1 : 0;
+            }
+        }
+    }
+
+    @Test
+    void aLoopForClientsGetsItsOwnConnectionOnceThatIsProven() throws Exception {
+        String address = freeAddress();
+        listenAndEcho(loops, address);
+        BlockingQueue<Context> heardOn = new LinkedBlockingQueue<>();
+        Mesh<Note> direct = new Mesh<>(loops, null, Note.class, (note, from) -> heardOn.add(Vertx.currentContext()));
+        Context loop = loops.listenForClients(
+                        Address.parse(freeAddress()), () -> Future.succeededFuture(Vertx.currentContext()))
+                .get(0);
+        Supplier<Connection<Note>> chosen = () -> CompletableFuture.supplyAsync(
+                        () -> direct.directlyTo(address), task -> loop.runOnContext(ignored -> task.run()))
+                .join();
+
+        assertThat(chosen.get()).isSameAs(direct.to(address));
+        direct.to(address).send(note(1));
+        assertThat(heardOn.take()).isNotSameAs(loop);
+        await(() -> {
+            Connection<Note> own = chosen.get();
+            return !own.equals(direct.to(address)) && own.send(note(2));
+        });
+        assertThat(heardOn.take()).isSameAs(loop);
+        assertThat(direct.directlyTo(address)).isSameAs(direct.to(address));
     }
 
     @Test

@@ -53,7 +53,7 @@ public final class SiteHealth {
     public synchronized void follow(NodeConfig config) {
         Map<String, Watch> watches = new LinkedHashMap<>();
         for (Peer peer : config.peers()) {
-            if (peer.role() == Role.WORKER && peer.site().equals(config.site())) {
+            if (peer.role() == Role.WORKER && peer.mesh() != null && peer.site().equals(config.site())) {
                 watches.put(peer.mesh(), byAddress.getOrDefault(peer.mesh(), new Watch()));
             }
         }

@@ -3,7 +3,6 @@ package dev.tollgate.sparktrial;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Runs the statements, shows each placement, result and bill, and checks them. */
@@ -11,17 +10,23 @@ record Demo(Trial trial) {
     private static final int DAY = 3;
     private static final int ROWS_SHOWN = 4;
 
-    /** The requests for data travel against its direction. */
-    private static final int REQUEST_BYTES = 8000;
+    /** The topology says this, and the emulated wires are far faster, so only the relays can keep to it. */
+    private static final double SLOWED_GBPS = 0.008;
+
+    private static final String MOVES_FOR_SECONDS =
+            "SELECT count(DISTINCT checksum) FROM readings WHERE origin = 'sin' AND day <= 3";
 
     void run(boolean shortForm) throws Exception {
+        trial.estate.declareLinks(SLOWED_GBPS);
         try (Analyst analyst = trial.placed(Map.of())) {
             List<Statement> statements = Statement.all().stream()
                     .filter(statement -> statement.inShortForm() || !shortForm)
                     .toList();
             for (Statement statement : statements) {
-                show(analyst, statement);
+                show(analyst, statement.name(), statement.sql(DAY));
             }
+            show(analyst, "a transfer of several seconds", MOVES_FOR_SECONDS);
+            plantFastRelays(analyst);
             System.out.println("\n== refusals");
             refused(analyst, "INSERT INTO customers VALUES (1, 'x')", "is kept at [iad]");
             refused(
@@ -33,24 +38,27 @@ record Demo(Trial trial) {
             Bill all = trial.estate.bill("");
             trial.checks.that(all.isEachReleasedOnce(), "not every reservation was released once");
             System.out.printf(
-                    "%n%d statements moved %s, for $%.6f.%n",
-                    statements.size(), mb(all.measuredBytes()), Estate.usd(all.measuredBytes()));
+                    "%nThe statements moved %s, for $%.6f.%n",
+                    mb(all.measuredBytes()), Estate.usd(all.measuredBytes()));
         }
     }
 
-    private void show(Analyst analyst, Statement statement) throws Exception {
-        String sql = statement.sql(DAY);
-        System.out.println("\n== " + statement.name() + "\n" + sql);
+    /** Relays that believe in faster links are too fast for the slow ones. They learn a new rate after some seconds. */
+    private void plantFastRelays(Analyst analyst) throws Exception {
+        trial.estate.declareLinks(Main.GBPS);
+        Processes.await("the meter to catch relays that send too fast", () -> {
+            LinkMeter meter = new LinkMeter();
+            meter.watch(trial.estate, () -> analyst.send("planted", MOVES_FOR_SECONDS));
+            System.out.println("\n== planted: relays that send too fast\n   caught on " + meter.above(SLOWED_GBPS));
+            return !meter.above(SLOWED_GBPS).isEmpty();
+        });
+    }
+
+    private void show(Analyst analyst, String name, String sql) throws Exception {
+        System.out.println("\n== " + name + "\n" + sql);
         LinkMeter meter = new LinkMeter();
-        meter.sample(trial.estate);
-        CompletableFuture<Analyst.Reply> running = analyst.send(statement.name(), sql);
-        do {
-            Thread.sleep(50);
-            meter.sample(trial.estate);
-        } while (!running.isDone());
-        meter.sample(trial.estate);
-        Analyst.Reply reply = running.join();
-        Bill bill = trial.estate.bill(statement.name());
+        Analyst.Reply reply = meter.watch(trial.estate, () -> analyst.send(name, sql));
+        Bill bill = trial.estate.bill(name);
         bill.placements().forEach(line -> System.out.println("   placed  " + line));
         reply.rows().stream().limit(ROWS_SHOWN).forEach(row -> System.out.println("   row     " + row));
         System.out.printf("   result  %d rows in %.2f s%n", reply.rows().size(), reply.seconds());
@@ -72,17 +80,15 @@ record Demo(Trial trial) {
                     tasks * 1000L <= bill.reserved("millicores").getOrDefault(site, 0L),
                     tasks + " tasks ran at once at " + site);
         }
-        Set<String> tooFast = meter.above(bill.reserved("kbps"));
-        checks.that(tooFast.isEmpty(), tooFast + " ran above the reserved rate");
-        boolean large = meter.total().values().stream().anyMatch(bytes -> bytes > 400_000);
-        checks.that(!large || !meter.above(Map.of()).isEmpty(), "the meter would miss a link that nothing reserved");
+        Set<String> tooFast = meter.above(SLOWED_GBPS);
+        checks.that(tooFast.isEmpty(), tooFast + " ran above the link's rate");
         meter.total().forEach((link, carried) -> {
             long measured = bill.measuredBytes().getOrDefault(link, 0L);
             checks.that(
-                    carried <= 1.1 * bill.plannedBytes().getOrDefault(link, 0L) + REQUEST_BYTES,
+                    carried <= 1.1 * bill.plannedBytes().getOrDefault(link, 0L) + LinkMeter.REQUEST_BYTES,
                     link + " carried " + carried + " bytes, more than planned");
             checks.that(
-                    Math.abs(carried - measured) <= 0.05 * carried + REQUEST_BYTES,
+                    Math.abs(carried - measured) <= 0.05 * carried + LinkMeter.REQUEST_BYTES,
                     link + " carried " + carried + " bytes, but the bill has " + measured);
         });
     }

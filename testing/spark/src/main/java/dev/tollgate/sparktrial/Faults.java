@@ -1,13 +1,15 @@
 package dev.tollgate.sparktrial;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Kills executors, a site, a relay, the driver and Tollgate, each in the middle of a query. */
 final class Faults {
-    /** It moves rows from sin to fra, which takes several seconds at a small share of a link. */
+    /** It moves rows from sin to fra, which takes several seconds on these links. */
     private static final String MOVING = "SELECT count(*), sum(hash(*)) FROM"
             + " (SELECT /*+ REPARTITION(2) */ * FROM readings WHERE day <= 2 AND origin = 'sin')";
 
@@ -15,8 +17,11 @@ final class Faults {
     private static final String COMPUTING = "SELECT origin, sum(hash(sha2(repeat(string(checksum), 200), 512)))"
             + " FROM readings WHERE day <= 3 GROUP BY origin ORDER BY 1";
 
-    private static final Map<String, String> SETTINGS =
-            Map.of("spark.tollgate.leaseSeconds", "10", "spark.tollgate.linkShare", "0.05");
+    /** Its only tasks are at sin, and outlast two renewals. */
+    private static final String AT_SIN = "SELECT sum(hash(sha2(repeat(string(checksum), 2000), 512)))"
+            + " FROM readings WHERE day <= 3 AND origin = 'sin'";
+
+    private static final Map<String, String> SETTINGS = Map.of("spark.tollgate.leaseSeconds", "10");
 
     private interface Action {
         void run() throws Exception;
@@ -44,14 +49,20 @@ final class Faults {
         trial.spark.startWorker("sin");
         expect("the site sin, which has the only copy", COMPUTING, "only copies are at [sin]", () -> crash("sin"));
         recover("sin");
+        expect("nothing, but sin is silent for a renewal or two", AT_SIN, "", () -> {
+            estate.tollgate("wan", "cut", "sin");
+            Thread.sleep(6000);
+            estate.tollgate("wan", "heal");
+        });
         expect("the site iad, which the route crosses", MOVING, "", () -> crash("iad"));
         recover("iad");
         expect("iad's relay, which the route crosses", MOVING, "", () -> estate.kill("relay", "iad"));
         estate.tollgate("up");
         expect("fra's relay, beside the driver", MOVING, "the driver's site", () -> estate.kill("relay", "fra"));
         estate.tollgate("up");
-        expect("the driver", MOVING, "The driver has ended", analyst::close);
+        expect("the driver", MOVING, "The driver has ended", () -> Safety.checkScratchEmptiedBy(trial, analyst::close));
         analyst = trial.placed(SETTINGS);
+        overwriteThatHasBegun();
         expect("Tollgate's replicas and agents", COMPUTING.replace("200", "20000"), "lost its lease", () -> {
             estate.kill("replica|agent", ".*");
             Thread.sleep(10_000);
@@ -91,6 +102,28 @@ final class Faults {
                         : reply.error().contains(error),
                 error.isEmpty() ? "the result is not plain Spark's" : "the error does not say '" + error + "'");
         trial.checks.that(bill.isEachReleasedOnce(), "not every reservation was released once");
+    }
+
+    /** The old rows are gone by then, so the write must outlive its lease and its executors. */
+    private void overwriteThatHasBegun() throws Exception {
+        System.out.println("\n== killed: the lease of an overwrite, and then fra's executors");
+        Path table = trial.lake.root().resolve("written/slow");
+        analyst.rows(
+                "CREATE TABLE slow (id BIGINT) USING parquet OPTIONS (maxRecordsPerFile 1) LOCATION '" + table + "'");
+        CompletableFuture<Analyst.Reply> running =
+                analyst.send("slow", "INSERT OVERWRITE slow SELECT id FROM range(2000)");
+        Processes.await("its write", () -> Files.exists(table.resolve("_temporary")) || running.isDone());
+        estate.tollgate(
+                "cancel",
+                new Bill(estate.events(), "slow").admissions.get(0).get("id").asText());
+        Thread.sleep(5000);
+        trial.checks.that(!running.isDone(), "the write ended before the fault");
+        trial.spark.killWorker(Lake.HOME);
+        trial.spark.startWorker(Lake.HOME);
+        String error = running.join().error();
+        List<String> rows = trial.reference.rows("SELECT count(*), count(DISTINCT id) FROM parquet.`" + table + "`");
+        System.out.println("   " + rows + error);
+        trial.checks.that(error.isEmpty() && rows.equals(List.of("2000 | 2000")), "the table is not whole");
     }
 
     private long carried() throws IOException {

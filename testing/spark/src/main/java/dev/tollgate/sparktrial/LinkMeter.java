@@ -7,18 +7,39 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads the emulated WAN's counters while a statement runs. */
 final class LinkMeter {
+    /** The requests for data travel against its direction. */
+    static final int REQUEST_BYTES = 8000;
+
     /** A relay's burst and a socket's buffer may arrive at once. */
     private static final long BURST_BYTES = 256 << 10;
 
     /** The counters stood so at some moment between the two times. */
-    record Sample(long askedNanos, Map<String, Long> bytes, long answeredNanos) {}
+    record Sample(long askedNanos, Map<String, Long> bytes, long answeredNanos) {
+        long since(Sample earlier, String link) {
+            return bytes.get(link) - earlier.bytes.get(link);
+        }
+    }
 
     private final List<Sample> samples = new ArrayList<>();
 
-    void sample(Estate estate) throws IOException {
+    /** Sends the statement, and samples until it has ended. */
+    Analyst.Reply watch(Estate estate, Supplier<CompletableFuture<Analyst.Reply>> send) throws Exception {
+        sample(estate);
+        CompletableFuture<Analyst.Reply> running = send.get();
+        do {
+            Thread.sleep(50);
+            sample(estate);
+        } while (!running.isDone());
+        sample(estate);
+        return running.join();
+    }
+
+    private void sample(Estate estate) throws IOException {
         samples.add(new Sample(System.nanoTime(), estate.carried(), System.nanoTime()));
     }
 
@@ -29,18 +50,22 @@ final class LinkMeter {
         return total;
     }
 
-    /** The links that carried more than those rates allow, between any two samples. */
-    Set<String> above(Map<String, Long> kbps) {
+    /**
+     * The links that were ever ahead of that rate, counting from the start of their transfers. From a later start, bytes that
+     * had waited in a buffer would look too fast.
+     */
+    Set<String> above(double gbps) {
         Set<String> links = new TreeSet<>();
-        for (int i = 0; i < samples.size(); i++) {
-            Sample from = samples.get(i);
-            for (Sample to : samples.subList(i + 1, samples.size())) {
-                double seconds = (to.answeredNanos() - from.askedNanos()) / 1e9;
-                to.bytes().forEach((link, bytes) -> {
-                    if (bytes - from.bytes().get(link) > kbps.getOrDefault(link, 0L) * 125 * seconds + BURST_BYTES) {
-                        links.add(link);
-                    }
-                });
+        for (String link : total().keySet()) {
+            Sample start = samples.get(0);
+            for (Sample sample : samples) {
+                if (sample.since(samples.get(0), link) <= REQUEST_BYTES) {
+                    start = sample;
+                }
+                double seconds = (sample.answeredNanos() - start.askedNanos()) / 1e9;
+                if (sample.since(start, link) > gbps * 1e9 / 8 * seconds + BURST_BYTES) {
+                    links.add(link);
+                }
             }
         }
         return links;

@@ -3,14 +3,35 @@ package dev.tollgate.sparktrial;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 
 /** What testing/spark/run starts, with the repository's folder and a mode. */
 public final class Main {
-    private static final List<String> MODES =
-            List.of("demo", "short", "corners", "faults", "overhead", "sizes", "overload");
-    private static final double GBPS = 0.1;
+    private static final List<String> MODES = List.of(
+            "demo",
+            "demo-short",
+            "corners",
+            "faults",
+            "overhead",
+            "sizes",
+            "overload",
+            "compare",
+            "compare-short",
+            "scheduling",
+            "stages",
+            "sessions",
+            "thrift",
+            "safety",
+            "delta");
+    static final double GBPS = 0.1;
     private static final int RTT_MS = 20;
+
+    /** These two interrupt transfers, which must therefore take several seconds. */
+    private static final double SAFETY_GBPS = 0.03;
+
+    private static final double FAULTS_GBPS = 0.005;
 
     private Main() {}
 
@@ -40,7 +61,21 @@ public final class Main {
         switch (mode) {
             case "demo" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
             case "corners" -> new Corners(new Trial(processes, checks, GBPS, RTT_MS)).run();
-            case "faults" -> new Faults(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "safety" -> new Safety(new Trial(processes, checks, SAFETY_GBPS, RTT_MS)).run();
+            case "delta" -> new DeltaTables(new Trial(processes, checks, 100, 0)).run();
+            case "faults" -> new Faults(new Trial(processes, checks, FAULTS_GBPS, RTT_MS)).run(false);
+            case "compare" -> new Comparison(processes, checks, Comparison.Scope.fromEnvironment()).run();
+            case "compare-short" -> new Comparison(processes, checks, Comparison.Scope.SHORT).run();
+            case "scheduling" -> new Scheduling(new Trial(processes, checks, 100, 0)).run();
+            case "stages" -> {
+                Trial trial = new Trial(processes, checks, 100, 0);
+                new Stages(trial, trial.untimed(Map.of())).run(false);
+            }
+            case "sessions" -> new Sessions(new Trial(processes, checks, 100, 0)).run();
+            case "thrift" -> {
+                Path distribution = Path.of(Objects.requireNonNull(System.getenv("SPARK_HOME"), "Set SPARK_HOME."));
+                new Thrift(new Trial(processes, checks, 100, 0), distribution).run();
+            }
             case "overhead" -> new Overhead(new Trial(processes, checks, 100, 0)).run();
             case "sizes" -> new SizeErrors(new Trial(processes, checks, 100, 0)).run();
             // The kernel's links have no delay, so the emulated ones get next to none.

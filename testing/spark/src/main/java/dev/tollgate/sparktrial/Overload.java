@@ -1,5 +1,6 @@
 package dev.tollgate.sparktrial;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,14 +12,17 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sends the same queries at the same times, faster than the links can carry them, with and without Tollgate. */
 record Overload(Processes processes, Trial trial) {
     static final double GBPS = Double.parseDouble(System.getenv().getOrDefault("LINK_GBPS", "0.01"));
     private static final double PER_S = Double.parseDouble(System.getenv().getOrDefault("QUERIES_PER_S", "5"));
     private static final long SEED = Long.parseLong(System.getenv().getOrDefault("SEED", "1"));
+    private static final String ARMS = System.getenv().getOrDefault("ARMS", "Tollgate|FIFO|FAIR");
     private static final int SECONDS = 120;
     private static final int DEADLINE_S = 15;
+    private static final String FAILED = "failed";
 
     /** A join, a count of distinct values, and a summary that moves next to nothing. */
     private static final List<String> MIX = List.of(
@@ -37,11 +41,22 @@ record Overload(Processes processes, Trial trial) {
         System.out.printf(
                 "%.1f queries a second for %d s, on links of %.0f Mbit/s. On time is within %d s of arrival.%n",
                 PER_S, SECONDS, GBPS * 1000, DEADLINE_S);
-        arm("Tollgate", trial.placed(Map.of("spark.tollgate.maxWaitSeconds", "5")), trial.estate::carried, right);
+        if ("Tollgate".matches(ARMS)) {
+            Analyst placed = trial.placed(Map.of("spark.tollgate.deadlineSeconds", "" + DEADLINE_S));
+            arm("Tollgate", placed, trial.estate::carried, right);
+        }
         processes.endAll();
+        List<String> modes =
+                Stream.of("FIFO", "FAIR").filter(mode -> mode.matches(ARMS)).toList();
+        if (!modes.isEmpty()) {
+            plain(modes, right);
+        }
+    }
+
+    private void plain(List<String> modes, Map<String, List<String>> right) throws Exception {
         Namespaces network = new Namespaces(processes, GBPS);
         SparkCluster plain = new SparkCluster(processes, network::enter, Namespaces.SUBNET);
-        for (String mode : List.of("FIFO", "FAIR")) {
+        for (String mode : modes) {
             Map<String, String> settings = Map.of(
                     "spark.scheduler.mode",
                     mode,
@@ -64,7 +79,9 @@ record Overload(Processes processes, Trial trial) {
                 IntStream.rangeClosed(1, 3).forEach(day -> analyst.rows(statement.replace("?", "" + day)));
                 idle.add(String.format(
                         "%.1f",
-                        analyst.send("idle", statement.replace("?", "4")).join().seconds()));
+                        analyst.send("idle " + idle.size(), statement.replace("?", "4"))
+                                .join()
+                                .seconds()));
             }
             Map<String, Long> before = carried.call();
             Random random = new Random(SEED);
@@ -76,22 +93,23 @@ record Overload(Processes processes, Trial trial) {
                 TimeUnit.NANOSECONDS.sleep(startNanos + (long) (atS * 1e9) - System.nanoTime());
                 kinds.add(random.nextInt(MIX.size()));
                 sent.add(MIX.get(kinds.get(sent.size())).replace("?", "" + (1 + random.nextInt(8))));
-                replies.add(analyst.send("load " + sent.size(), sent.get(sent.size() - 1)));
+                // Tollgate is told of the deadline, so plain Spark too may drop what has missed it.
+                String timeout = name.startsWith("plain") ? Driver.forAtMost(DEADLINE_S) : "";
+                replies.add(analyst.send("load " + sent.size(), timeout + sent.get(sent.size() - 1)));
             }
             TimeUnit.SECONDS.sleep(DEADLINE_S);
             Map<String, Long> bytes = carried.call();
             before.forEach((link, count) -> bytes.merge(link, -count, Long::sum));
             int[] onTime = new int[MIX.size()];
             Map<String, Integer> others = new TreeMap<>();
+            List<String> faults = new ArrayList<>();
             for (int i = 0; i < sent.size(); i++) {
                 Analyst.Reply reply = replies.get(i).getNow(null);
                 if (reply == null || !reply.error().isEmpty()) {
-                    others.merge(
-                            reply == null
-                                    ? "unfinished"
-                                    : reply.error().contains("did not admit") ? "refused" : "failed",
-                            1,
-                            Integer::sum);
+                    others.merge(reply == null ? "unfinished" : outcome(reply.error()), 1, Integer::sum);
+                    if (reply != null && outcome(reply.error()).equals(FAILED)) {
+                        faults.add(reply.error());
+                    }
                     continue;
                 }
                 trial.checks.that(reply.rows().equals(right.get(sent.get(i))), "a wrong result for " + sent.get(i));
@@ -102,15 +120,25 @@ record Overload(Processes processes, Trial trial) {
                 }
             }
             System.out.printf(
-                    "%-12s %d of %d on time (joins, counts, summaries: %s), %s. Alone they take %s s. Bill $%.4f: %s%n",
+                    "%-12s %d of %d on time (joins, counts, summaries: %s), %s. Alone they take %s s. Load %.0f. Bill $%.4f: %s%n",
                     name,
                     IntStream.of(onTime).sum(),
                     sent.size(),
                     Arrays.toString(onTime),
                     others,
                     idle,
+                    ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
                     Estate.usd(bytes),
                     Demo.mb(bytes));
+            faults.stream().limit(1).forEach(fault -> System.out.println("   first failure: " + fault));
         }
+    }
+
+    private static String outcome(String error) {
+        if (error.contains("did not admit")) {
+            return error.contains("the rest of") ? "stopped" : "refused";
+        }
+        boolean timedOut = error.contains("SPARK_JOB_CANCELLED") && !error.contains("Tollgate");
+        return error.contains("deadline") || timedOut ? "stopped" : FAILED;
     }
 }

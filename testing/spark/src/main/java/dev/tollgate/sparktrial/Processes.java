@@ -18,6 +18,12 @@ import org.apache.spark.launcher.JavaModuleOptions;
 final class Processes {
     static final ObjectMapper JSON = new ObjectMapper();
 
+    /** Spark generates new code for each statement, so a trial that times nothing gains little from the second compiler. */
+    private static final String QUICK_START = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=400m";
+
+    static final Map<String, String> UNTIMED =
+            Map.of("spark.driver.extraJavaOptions", QUICK_START, "spark.executor.extraJavaOptions", QUICK_START);
+
     final Path home;
     final Path folder;
     private final List<Runnable> endings = new CopyOnWriteArrayList<>();

@@ -65,23 +65,38 @@ final class SparkCluster {
         Processes.kill(workers.get(site));
     }
 
+    /** As a cloud does before it takes a machine back. */
+    void decommissionWorker(String site) {
+        Processes.run("bash", "-c", "kill -PWR " + workers.get(site).pid());
+    }
+
     /** A driver at the home site. It returns once every site has its executor. */
     Analyst analyst(String name, Lake lake, Map<String, String> more) throws Exception {
+        Analyst analyst = new Analyst(driver(name, Driver.class, more));
+        analyst.awaitExecutors();
+        lake.attach(analyst);
+        return analyst;
+    }
+
+    DriverProcess driver(String name, Class<?> main, Map<String, String> more) throws IOException {
+        return new DriverProcess(processes, name, enter.apply(Lake.HOME), host(Lake.HOME), settings(more), main);
+    }
+
+    /** Those, and what a driver needs in order to use this cluster. */
+    Map<String, String> settings(Map<String, String> more) {
         Map<String, String> settings = new TreeMap<>(more);
         settings.put("spark.master", master);
         settings.put(
                 "spark.executor.extraClassPath", processes.target().resolve("classes") + ":" + processes.extension());
-        settings.put("spark.executor.extraJavaOptions", "-XX:+UseSerialGC");
-        Analyst analyst = new Analyst(processes, name, enter.apply(Lake.HOME), host(Lake.HOME), settings);
-        analyst.awaitExecutors();
-        lake.attach(analyst);
-        return analyst;
+        settings.putIfAbsent("spark.executor.extraJavaOptions", "-XX:+UseSerialGC");
+        return settings;
     }
 
     private Process daemon(String main, String site, Object... more) throws IOException {
         List<Object> arguments = new ArrayList<>(List.of(
                 "-XX:TieredStopAtLevel=1",
                 "-Dspark.master.rest.enabled=false",
+                "-Dspark.decommission.enabled=true",
                 "org.apache.spark.deploy." + main,
                 "--host",
                 host(site),

@@ -1,6 +1,8 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.bench.Bench;
 import dev.tollgate.testbed.bench.BenchReport;
 import dev.tollgate.testbed.bench.Row;
@@ -40,10 +42,16 @@ final class BenchCommand extends ClientCommand {
         Bench bench = new Bench(err()::line);
         List<BenchReport> results = new ArrayList<>();
         for (Trial trial : rows.stream().map(settings::of).toList()) {
-            BenchReport result = cluster.dir == null && cluster.urls == null
+            boolean fresh = cluster.dir == null && cluster.urls == null;
+            if (!fresh && trial.loss.percent() > 0) {
+                throw new InvalidInputException("--loss", "needs a fresh cluster. For a running one, use 'wan lose'.");
+            }
+            BenchReport result = fresh
                     ? bench.run(trial, scratch)
-                    : bench.run(trial, new Venue(cluster.targets(), cluster.options()));
-            err().lines(result.load().lines());
+                    : bench.run(trial, new Venue(cluster.targets(), cluster.options(), pids()));
+            if (result.load() != null) {
+                err().lines(result.load().lines());
+            }
             out().line(result.line());
             results.add(result);
             if (report != null) {
@@ -51,5 +59,9 @@ final class BenchCommand extends ClientCommand {
             }
         }
         return results.stream().allMatch(result -> result.faults().isEmpty()) ? 0 : 1;
+    }
+
+    private List<Long> pids() throws IOException {
+        return cluster.dir == null ? List.of() : Venue.pidsOf(ClusterFile.read(cluster.dir));
     }
 }

@@ -46,8 +46,8 @@ final class CellCommand {
         @Option(
                 names = "--leases-end-in",
                 paramLabel = "S",
-                description = "Your word that no query of a fenced cell runs for longer than this from now. What that"
-                        + " cell owned waits so long. Default: 86400, the longest lease.")
+                description = "Your word that no query of a fenced cell runs for longer than this from now, or from"
+                        + " its fence. What such a cell owned waits so long. Default: 86400, the longest lease.")
         @Nullable
         Integer leasesEndInS;
 
@@ -117,11 +117,16 @@ final class CellCommand {
                 table.row(
                         after.resource(move.to()).name(),
                         owner,
-                        view.fencedCells().contains(owner) || move.formerOwner() == cell
-                                ? "after " + move.leasesEndInS() + " s"
+                        view.fencedCells().contains(owner)
+                                ? after.resource(move.to()).isBudget()
+                                        ? "in its next period"
+                                        : "after " + move.leasesEndInS() + " s"
                                 : "as running queries free it");
             }
             lines.addAll(table.lines());
+            if (!after.moves().subList(0, before.moves().size()).equals(before.moves())) {
+                lines.add("Earlier moves from a fenced cell get the shorter wait, from now.");
+            }
             after.cells().get(cell).sites().stream()
                     .map(after::siteIndex)
                     .filter(site -> after.homeOfSite(site) != cell)

@@ -4,6 +4,7 @@ import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -76,9 +77,9 @@ abstract class ClientCommand implements Callable<Integer> {
     }
 
     void announceWait(boolean json, Query query) {
-        if (query.maxWaitS() > 0 && !json) {
-            err().line("Submitting " + query.id() + ", which may wait " + Wording.number(query.maxWaitS())
-                    + " s for room...");
+        double waitS = new TenantLimit(TenantLimit.OTHERS, null, null, null).longestWaitS(query);
+        if (waitS > 0 && !json) {
+            err().line("Submitting " + query.id() + ", which may wait " + Wording.number(waitS) + " s for room...");
         }
     }
 

@@ -73,6 +73,10 @@ final class ExplainCommand extends ClientCommand {
         Decision quote = query == null ? null : client.blocking().quote(query);
         Decision subject = record != null ? record.decision() : requireNonNull(quote);
         Set<String> named = new HashSet<>(Explanation.amounts(subject).keySet());
+        if (subject instanceof Decision.Admission admission) {
+            // A query on spare alone reserves nothing, yet these are what it competes for.
+            admission.placement().parts().forEach(part -> named.addAll(Explanation.resources(part)));
+        }
         List<Explanation.Alternative> alternatives = List.of();
         if (query != null && quote != null) {
             query.inputs().forEach(input -> named.addAll(input.sites()));
@@ -81,7 +85,8 @@ final class ExplainCommand extends ClientCommand {
         List<ResourceView> resources = client.blocking().capacity().resources().stream()
                 .filter(resource -> named.contains(resource.name()))
                 .toList();
-        return new Explanation(query, record, quote, alternatives, resources);
+        return new Explanation(
+                query, record, BlockingClient.await(Pace.read(client, record)), quote, alternatives, resources);
     }
 
     private static List<Explanation.Alternative> quoteAll(TollgateClient client, Map<String, Query> variations) {

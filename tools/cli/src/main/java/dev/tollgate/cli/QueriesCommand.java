@@ -2,6 +2,8 @@ package dev.tollgate.cli;
 
 import static dev.tollgate.client.BlockingClient.await;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.QueryList;
@@ -10,8 +12,10 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +25,14 @@ import picocli.CommandLine.Parameters;
         name = "queries",
         description = "Lists the queries that are running, are waiting, or were refused in the last day.")
 final class QueriesCommand extends ClientCommand {
+    private static final int READ_AT_ONCE = 1000;
+
+    /** The pace is null for a query with no deadline, and if its record could not be read. */
+    private record Listed(
+            @JsonUnwrapped QueryList.Row row,
+            @JsonUnwrapped @Nullable Pace pace,
+            @JsonIgnore @Nullable Throwable unread) {}
+
     @Parameters(arity = "0..1", paramLabel = "STATE", description = "running, waiting or refused.")
     String state = "running";
 
@@ -60,6 +72,7 @@ final class QueriesCommand extends ClientCommand {
         List<QueryList.Row> rows = new ArrayList<>();
         Set<String> missing = new TreeSet<>();
         String cursor = null;
+        List<Listed> listed;
         try (TollgateClient client = connect()) {
             do {
                 String path = filter + "&limit=" + (limit - rows.size()) + part("cursor", cursor);
@@ -68,42 +81,100 @@ final class QueriesCommand extends ClientCommand {
                 missing.addAll(page.missingCells());
                 cursor = page.next();
             } while (cursor != null && rows.size() < limit);
+            listed = withPaces(client, rows);
         }
         if (json) {
-            for (QueryList.Row row : rows) {
-                out().json(row);
+            for (Listed query : listed) {
+                out().json(query);
             }
         } else {
             out().line(rows.size() + " " + state + (cursor == null ? "." : ". A higher --limit may list more."));
-            out().lines(table(rows));
+            out().lines(state.equals("running") ? running(listed) : others(rows));
         }
         missing.forEach(cell -> complain("The cell " + cell + " did not answer, so its queries are left out."));
         return missing.isEmpty() ? 0 : 1;
     }
 
-    private List<String> table(List<QueryList.Row> rows) {
-        boolean running = state.equals("running");
-        TextTable table = running
-                ? new TextTable("ID", "TENANT", "ADMITTED", "CORES>", "WORKS AT", "BILL>", "")
-                : new TextTable(
+    private List<Listed> withPaces(TollgateClient client, List<QueryList.Row> rows) {
+        List<Listed> listed = new ArrayList<>();
+        for (int from = 0; from < rows.size(); from += READ_AT_ONCE) {
+            rows.subList(from, Math.min(rows.size(), from + READ_AT_ONCE)).stream()
+                    .map(row -> withPace(client, row))
+                    .toList()
+                    .forEach(read -> listed.add(await(read)));
+        }
+        listed.stream()
+                .map(Listed::unread)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(fault -> complain("Deadlines and speeds are left out where they could not be read. "
+                        + Objects.requireNonNullElse(fault.getCause(), fault).getMessage()));
+        return listed;
+    }
+
+    private CompletableFuture<Listed> withPace(TollgateClient client, QueryList.Row row) {
+        return state.equals("running")
+                ? client.get(row.id())
+                        .thenCompose(found -> Pace.read(client, found.record()))
+                        .handle((pace, fault) -> new Listed(row, pace, fault))
+                : CompletableFuture.completedFuture(new Listed(row, null, null));
+    }
+
+    private static List<String> running(List<Listed> listed) {
+        boolean paced = listed.stream().anyMatch(query -> query.pace() != null);
+        TextTable table = paced
+                ? new TextTable(
                         "ID",
                         "TENANT",
-                        state.equals("waiting") ? "SINCE" : "REFUSED",
+                        "ADMITTED",
                         "CORES>",
-                        "DATA AT",
-                        "REASON",
-                        "IN THE WAY");
-        for (QueryList.Row row : rows) {
-            table.row(
-                    row.id(),
-                    row.tenant(),
-                    row.time() == null ? "?" : Wording.time(row.time()),
-                    Wording.number(row.cores()),
-                    String.join(", ", row.sites()),
-                    row.usd() != null ? "$" + Wording.number(row.usd()) : row.reason() == null ? "-" : row.reason(),
-                    String.join(", ", row.blockedBy()));
+                        "WORKS AT",
+                        "BILL>",
+                        "WITHIN>",
+                        "FLOOR>",
+                        "SPEED>",
+                        "SLOWED BY")
+                : new TextTable("ID", "TENANT", "ADMITTED", "CORES>", "WORKS AT", "BILL>");
+        for (Listed query : listed) {
+            List<String> cells = cells(query.row());
+            cells.add("$" + Wording.number(Objects.requireNonNull(query.row().usd())));
+            cells.addAll(paced ? paceCells(query) : List.of());
+            table.row(cells.toArray(String[]::new));
         }
         return table.lines();
+    }
+
+    private static List<String> paceCells(Listed query) {
+        Pace pace = query.pace();
+        if (pace == null) {
+            return query.unread() == null ? List.of("-", "100%", "100%", "") : List.of("?", "?", "?", "");
+        }
+        return List.of(
+                Wording.number(pace.finishWithinS()) + " s",
+                Wording.speed(pace.floor()),
+                pace.speed() == null ? "?" : Wording.speed(pace.speed()),
+                pace.slowedBy());
+    }
+
+    private List<String> others(List<QueryList.Row> rows) {
+        String when = state.equals("waiting") ? "SINCE" : "REFUSED";
+        TextTable table = new TextTable("ID", "TENANT", when, "CORES>", "DATA AT", "REASON", "IN THE WAY");
+        for (QueryList.Row row : rows) {
+            List<String> cells = cells(row);
+            cells.add(row.reason() == null ? "-" : row.reason());
+            cells.add(String.join(", ", row.blockedBy()));
+            table.row(cells.toArray(String[]::new));
+        }
+        return table.lines();
+    }
+
+    private static List<String> cells(QueryList.Row row) {
+        return new ArrayList<>(List.of(
+                row.id(),
+                row.tenant(),
+                row.time() == null ? "?" : Wording.time(row.time()),
+                Wording.number(row.cores()),
+                String.join(", ", row.sites())));
     }
 
     private static String part(String name, @Nullable String value) {

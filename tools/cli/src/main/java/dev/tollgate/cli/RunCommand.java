@@ -4,18 +4,13 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
-import dev.tollgate.formats.Json;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -25,14 +20,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "run",
-        description = "Submits a query, runs a command while it keeps the lease, and releases it. It exits with the"
-                + " command's status, or 75 on a rejection.")
+        description = "Submits a query, runs a command while it keeps the lease and follows the speed, and releases it."
+                + " It exits with the command's status, or 75 if the query is rejected or gives up.")
 final class RunCommand extends ClientCommand {
     private static final int CANNOT_START = 127;
     private static final int INTERRUPTED = 130;
-    /** Linux refuses a longer variable than 128 KiB. */
-    private static final int LONGEST_VARIABLE = 100_000;
-
     private static final long WATCH_MS = 50;
     private static final long LONGEST_GRACE_MS = 5000;
     private static final Duration GRACE_AFTER_LOSS = Duration.ofSeconds(1);
@@ -46,13 +38,20 @@ final class RunCommand extends ClientCommand {
     @Option(names = "--json", description = "Prints the record to standard error as JSON.")
     boolean json;
 
+    @Option(
+            names = "--follows-speed",
+            description = "The command slows itself as TOLLGATE_SPEED_FILE says, so it need not be paused.")
+    boolean followsSpeed;
+
     private final CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
 
     @Override
     int execute() throws IOException, InterruptedException {
         Query written = file.read();
+        // The watchdog starts first, so that this takes nothing from the lease or the deadline.
         try (ExitGuard guard = new ExitGuard(() -> interrupted.complete(true));
-                TollgateClient client = connect()) {
+                Watchdog watchdog = Watchdog.start();
+                TollgateClient client = TollgateClient.connect(cluster.options().withFollowSpeeds(true))) {
             Query query = file.identify(written, client);
             announceWait(json, query);
             CompletableFuture<Reservation> decided = client.reserve(query);
@@ -70,7 +69,7 @@ final class RunCommand extends ClientCommand {
                 return REJECTED;
             }
             announce(reservation.record(), query);
-            return reservation.mayRun() ? run(reservation, query) : REJECTED;
+            return reservation.mayRun() ? run(reservation, query, watchdog) : REJECTED;
         }
     }
 
@@ -90,62 +89,40 @@ final class RunCommand extends ClientCommand {
         } else {
             err().line(Wording.headline(record));
         }
-        if (!json && !record.mayRun()) {
+        if (!json && !record.held()) {
             err().line("This ID will always get this answer. Add --new-id for a new attempt.");
         }
     }
 
-    private int run(Reservation reservation, Query query) throws IOException, InterruptedException {
-        Path placement = Files.createTempFile("tollgate-placement", ".json");
-        Path down = Files.createTempFile("tollgate-down", ".txt");
+    private int run(Reservation reservation, Query query, Watchdog watchdog) throws InterruptedException {
         boolean completed = false;
-        try {
-            reservation.onDown(resources -> passOn(resources, down));
+        int status = CANNOT_START;
+        try (CommandFiles files = new CommandFiles(reservation, this::complain)) {
+            ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+            files.handOver(builder.environment());
             Process process;
-            try (Watchdog watchdog = Watchdog.start()) {
-                process = start(reservation, placement, down);
-                watchdog.watch(process, reservation.remaining());
+            try (watchdog) {
+                double floor = reservation.placement().floor();
+                process = watchdog.launch(builder, reservation.remaining(), speed(reservation), floor);
                 completed = supervise(process, watchdog, reservation, query);
             }
-            int status = process.waitFor();
+            status = process.waitFor();
             // A command that was stopped must not pass for one that finished.
-            return completed || status != 0 ? status : REJECTED;
+            return completed || (status != 0 && !reservation.gaveUp()) ? status : REJECTED;
         } catch (IOException cannotStart) {
             complain(String.valueOf(cannotStart.getMessage()));
             return CANNOT_START;
         } finally {
-            reservation.onDown(resources -> {});
-            Files.deleteIfExists(placement);
-            Files.deleteIfExists(down);
-            release(completed ? reservation.complete(null) : reservation.cancel());
+            release(
+                    !completed
+                            ? reservation.cancel()
+                            : status == 0 ? reservation.complete(null) : reservation.completeUntimed(null));
         }
     }
 
-    private void passOn(List<String> down, Path file) {
-        complain(
-                down.isEmpty()
-                        ? "All of the placement answers again."
-                        : "Down in the placement: " + String.join(", ", down));
-        try {
-            Path fresh = Files.write(Files.createTempFile(file.getParent(), "tollgate-down", ".txt"), down);
-            Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException fault) {
-            complain("Cannot tell the command: " + fault.getMessage());
-        }
-    }
-
-    private Process start(Reservation reservation, Path placementFile, Path downFile) throws IOException {
-        String placement = Json.text(reservation.placement());
-        Files.writeString(placementFile, placement);
-        ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
-        Map<String, String> environment = builder.environment();
-        environment.put("TOLLGATE_QUERY_ID", reservation.id());
-        environment.put("TOLLGATE_SITES", String.join(",", Wording.sites(reservation.placement())));
-        environment.put("TOLLGATE_PLACEMENT_FILE", placementFile.toString());
-        environment.put("TOLLGATE_DOWN_FILE", downFile.toString());
-        environment.compute(
-                "TOLLGATE_PLACEMENT", (name, old) -> placement.length() <= LONGEST_VARIABLE ? placement : null);
-        return builder.start();
+    /** The share of the time for which the command is left to run. */
+    private double speed(Reservation reservation) {
+        return followsSpeed ? 1 : reservation.speed().speed();
     }
 
     /** Returns whether the command ended by itself. It is asked to stop early enough to be gone when the lease is. */
@@ -153,28 +130,41 @@ final class RunCommand extends ClientCommand {
             throws InterruptedException {
         ProcessFamily family = new ProcessFamily(process.toHandle());
         Duration grace = Duration.ofMillis(Math.min(LONGEST_GRACE_MS, (long) (query.leaseS() * 1000 / 5)));
+        double floor = reservation.placement().floor();
         for (int turn = 0; !process.waitFor(WATCH_MS, TimeUnit.MILLISECONDS); turn++) {
             Duration left = reservation.remaining();
-            if (interrupted.isDone() || left.compareTo(grace) < 0) {
-                // The reason comes a moment after the lease has ended.
-                String why = reservation
-                        .lost()
-                        .completeOnTimeout(
-                                "The lease is running out, and cannot be renewed.",
-                                left.isZero() ? 4 * WATCH_MS : 0,
-                                TimeUnit.MILLISECONDS)
-                        .join();
-                complain((interrupted.isDone() ? "Interrupted." : why) + " Stopping the command.");
-                family.stop(
-                        Collections.min(List.of(grace, left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS))));
+            if (interrupted.isDone() || left.compareTo(grace) < 0 || (floor < 1 && !watchdog.isAlive())) {
+                complain(whyItStops(reservation, left, grace) + " Stopping the command.");
+                Duration toEnd =
+                        Collections.min(List.of(grace, left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS)));
+                // A paused command would not act on SIGTERM.
+                watchdog.allow(toEnd, 1, 1);
+                family.stop(toEnd);
                 return false;
             }
+            watchdog.allow(left, speed(reservation), floor);
             if (turn % 10 == 0) {
                 family.refresh();
             }
-            watchdog.allow(left);
         }
         return !interrupted.isDone();
+    }
+
+    private String whyItStops(Reservation reservation, Duration left, Duration grace) {
+        if (interrupted.isDone()) {
+            return "Interrupted.";
+        }
+        if (left.compareTo(grace) >= 0) {
+            return "The process that keeps the command to its speed has ended.";
+        }
+        // The reason comes a moment after the lease has ended.
+        return reservation
+                .lost()
+                .completeOnTimeout(
+                        "The lease is running out, and cannot be renewed.",
+                        left.isZero() ? 4 * WATCH_MS : 0,
+                        TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private void release(CompletableFuture<QueryRecord> ending) {

@@ -118,6 +118,7 @@ final class TopologyListing {
             setting(table, limit, "max_lease_s", limit.maxLeaseS());
             setting(table, limit, "max_query_usd", limit.maxQueryUsd());
             setting(table, limit, "default_max_wait_s", limit.defaultMaxWaitS());
+            setting(table, limit, "default_deadline", limit.defaultDeadline());
         }
         return table;
     }

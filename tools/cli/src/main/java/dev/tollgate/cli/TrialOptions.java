@@ -5,6 +5,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.bench.Row;
 import dev.tollgate.testbed.bench.Share;
 import dev.tollgate.testbed.bench.Trial;
+import dev.tollgate.testbed.wan.PacketLoss;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
@@ -67,6 +68,12 @@ final class TrialOptions {
     @Nullable
     String wan;
 
+    @Option(names = "--loss", paramLabel = "PERCENT", description = "Of packets between the emulated WAN's regions.")
+    double lossPercent;
+
+    @Option(names = "--long-leases", description = "Makes each lease as long as its query, if that is longer.")
+    boolean longLeases;
+
     @Option(
             names = "--share",
             paramLabel = "I/N",
@@ -84,6 +91,22 @@ final class TrialOptions {
 
     @Option(names = "--audit-only-new", description = "For an idle cluster of one cell: skips its earlier history.")
     boolean auditOnlyNew;
+
+    @Option(names = "--size", paramLabel = "K", description = "For contested and roomy: scales each query by K.")
+    @Nullable
+    Double size;
+
+    @Option(
+            names = "--deadline",
+            paramLabel = "K",
+            description = "For contested and roomy: each query must end within K times its duration.")
+    @Nullable
+    Double deadline;
+
+    @Option(
+            names = "--no-audit",
+            description = "For contested and roomy: ends sooner, with a result that is not valid.")
+    boolean noAudit;
 
     Trial of(Row row) {
         Trial trial = row.trial();
@@ -104,10 +127,18 @@ final class TrialOptions {
             throw new InvalidInputException("--wan", "must be on or off.");
         }
         trial.wan = wan != null ? wan.equals("on") : trial.wan;
+        trial.loss = new PacketLoss(lossPercent, 0);
+        if (lossPercent > 0 && !trial.wan) {
+            throw new InvalidInputException("--loss", "needs the emulated WAN. Add --wan on.");
+        }
+        trial.longLeases = longLeases;
         trial.share = share != null ? Share.parse(share) : trial.share;
         trial.stored = stored != null ? stored : trial.stored;
         trial.storedIn = storedIn;
         trial.auditOnlyNew = auditOnlyNew;
+        trial.size = size != null ? size : trial.size;
+        trial.deadline = deadline;
+        trial.audited = !noAudit;
         return trial;
     }
 }

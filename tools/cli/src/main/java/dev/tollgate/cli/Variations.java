@@ -37,6 +37,10 @@ final class Variations {
 
     private void loosen() {
         add("no max_usd", json -> json.remove("max_usd"));
+        Double withinS = query.finishWithinS();
+        if (withinS != null) {
+            add("finish_within_s 2 times as long", json -> json.put("finish_within_s", 2 * withinS));
+        }
         add("no compute_sites", json -> json.remove("compute_sites"));
         add("single_site: false", json -> json.remove("single_site"));
         addToInputs("no allowed_sites", input -> input.remove("allowed_sites"));

@@ -2,14 +2,16 @@ package dev.tollgate.cli;
 
 import dev.tollgate.testbed.wan.Cuts;
 import dev.tollgate.testbed.wan.LinkTraffic;
+import dev.tollgate.testbed.wan.PacketLoss;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "wan", description = "Cuts and heals the emulated links of a local cluster.")
+@Command(name = "wan", description = "Cuts and heals the emulated links of a local cluster, or has them lose packets.")
 final class WanCommand {
     @Mixin
     private final ClusterDir dir = new ClusterDir();
@@ -23,6 +25,16 @@ final class WanCommand {
     void cutLink(@Parameters(paramLabel = "A>B", arity = "1..*") String[] links)
             throws IOException, InterruptedException {
         print(dir.open().wan().cut(Cuts.ofLinks(links)));
+    }
+
+    @Command(name = "lose", description = "Loses packets between regions, so that TCP stalls. 0 ends that.")
+    void lose(
+            @Parameters(paramLabel = "PERCENT") double percent,
+            @Option(names = "--jitter-ms", paramLabel = "MS", description = "Also delays them by up to this much.")
+                    double jitterMs)
+            throws IOException, InterruptedException {
+        PacketLoss loss = dir.open().wan().lose(new PacketLoss(percent, jitterMs));
+        System.out.println("Between regions: " + loss.percent() + "% lost, and " + loss.jitterMs() + " ms of jitter");
     }
 
     @Command(name = "heal", description = "Ends every cut.")

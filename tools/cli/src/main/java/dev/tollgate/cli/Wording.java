@@ -34,10 +34,11 @@ final class Wording {
         Lease lease = record.lease();
         String state = lease == null
                 ? ""
-                : record.mayRun()
+                : record.held()
                         ? " The lease is held for " + number(lease.remainingS()) + " s more."
                         : " The lease has ended: " + lease.state().name().toLowerCase(Locale.ROOT) + ".";
-        return record.id() + " was " + outcome(record.decision()) + "." + state;
+        String down = lease == null || lease.down().isEmpty() ? "" : " DOWN: " + String.join(", ", lease.down()) + ".";
+        return record.id() + " was " + outcome(record.decision()) + "." + state + down;
     }
 
     static String undecided(String id, TollgateClient.Lookup found) {
@@ -47,7 +48,7 @@ final class Wording {
     static String outcome(Decision decision) {
         return decision instanceof Decision.Admission admission
                 ? "admitted at " + String.join(", ", sites(admission.placement())) + ", with a transfer bill of $"
-                        + number(admission.placement().usd())
+                        + number(admission.placement().usd()) + terms(admission.placement())
                 : "rejected as " + ((Decision.Rejection) decision).reason();
     }
 
@@ -73,19 +74,21 @@ final class Wording {
         if (BillingPeriod.of(resource) != null) {
             return "$" + number(amount / 1e6);
         }
-        boolean bandwidth = resource.contains(">") || resource.startsWith("bandwidth:");
+        // A tenant's name may hold any character, but a site's has no colon.
+        boolean bandwidth = resource.contains(":") ? resource.startsWith("bandwidth:") : resource.contains(">");
         return bandwidth ? number(amount / 1e6) + " Gbit/s" : number(amount / 1e3) + " cores";
     }
 
+    /** Of what is healthy, as on the web page. */
     static String fill(ResourceView resource) {
-        return resource.figures() == Figures.UNKNOWN ? "?" : percent(resource.reserved(), resource.capacity());
+        return resource.figures() == Figures.UNKNOWN ? "?" : percent(resource.reserved(), resource.healthy());
     }
 
     /** All that a reader must know beside a resource's figures. It is empty if they are fresh, and all is well. */
     static String caveats(ResourceView resource) {
         List<String> caveats = new ArrayList<>();
         if (resource.figures() != Figures.FRESH) {
-            String age = resource.ageS() == null ? "unknown" : "as of " + duration(resource.ageS()) + " ago";
+            String age = resource.ageS() == null ? "unknown" : "partly as of " + duration(resource.ageS()) + " ago";
             caveats.add(age + ": " + resource.owner() + " is UNREACHABLE");
         } else if (!resource.reachable()) {
             caveats.add("UNREACHABLE");
@@ -111,6 +114,17 @@ final class Wording {
                 : seconds < 7200 ? Math.round(seconds / 60) + " min" : number(seconds / 3600) + " h";
     }
 
+    /** Only full speed reads as 100%, and only a standstill as 0%. */
+    static String speed(double share) {
+        return (share == 0 || share == 1 ? Math.round(100 * share) : Math.min(99, Math.max(1, Math.round(100 * share))))
+                + "%";
+    }
+
+    /** For programs, and never with an exponent. */
+    static String exact(double value) {
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+    }
+
     static String percent(long part, long whole) {
         return whole == 0 ? "-" : "%.0f%%".formatted(100.0 * part / whole);
     }
@@ -125,6 +139,14 @@ final class Wording {
                                 .round(new MathContext(3))
                                 .stripTrailingZeros()
                                 .toPlainString();
+    }
+
+    private static String terms(Placement placement) {
+        Placement.Deadline deadline = placement.deadline();
+        return deadline == null
+                ? ""
+                : ", to finish within " + number(deadline.finishWithinS()) + " s, "
+                        + (placement.floor() == 0 ? "on spare alone" : "with a floor of " + speed(placement.floor()));
     }
 
     private static List<String> parts(Placement placement, @Nullable Query query) {

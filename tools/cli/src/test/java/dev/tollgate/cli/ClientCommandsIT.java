@@ -116,6 +116,18 @@ class ClientCommandsIT {
     }
 
     @Test
+    void aCommandIsStoppedThoughItsRunDiesAsItStarts() throws Exception {
+        tollgate("run", query("early@a", 1), "--", "sh", "-c", "kill -9 $PPID; echo $$ >early.pid; exec sleep 60")
+                .expect(137);
+        Poll.until(Duration.ofSeconds(30), () -> state("early@a") == Lease.State.EXPIRED);
+        Path pid = folder.resolve("early.pid");
+        assertThat(Files.exists(pid) ? Files.readAllLines(pid) : List.<String>of())
+                .noneMatch(line -> ProcessHandle.of(Long.parseLong(line))
+                        .flatMap(left -> left.info().command())
+                        .isPresent());
+    }
+
+    @Test
     void runTellsTheCommandWhatIsDown() throws Exception {
         Path query = Files.writeString(
                 folder.resolve("down.yaml"),
@@ -181,6 +193,31 @@ class ClientCommandsIT {
         assertThat(tollgate("explain", query("big@a", 1)).expect(0))
                 .contains("belongs to a different query", "would be admitted at a", "red\\u001b[31m")
                 .doesNotContain("\033");
+    }
+
+    @Test
+    void aQueryOnSpareAloneIsShownAsSlowedUntilItsSiteFallsFree() throws Exception {
+        Query all = Query.of("all@c", 600, List.of(new Input("", List.of("c"), 0, 100, 0, true, null, List.of("c"))));
+        Path query = Files.writeString(folder.resolve("spare.yaml"), """
+                {id: spare@c, duration_s: 60, finish_within_s: 3600, max_wait_s: 0.5, compute_sites: [c],
+                 inputs: [{sites: [c], gb: 0, cores: 50}]}""");
+        String untilFullSpeed = "until grep '\"speed\":1' \"$TOLLGATE_SPEED_FILE\"; do sleep 0.1; done";
+        Launch run;
+        try (Reservation blocker = client.reserve(all.withValue(1e9).withMaxWaitS(60))) {
+            assertThat(blocker.mayRun()).isTrue();
+            run = tollgate("run", query, "--", "sh", "-c", untilFullSpeed);
+            run.awaitOutput("on spare alone");
+            Poll.until(
+                    Duration.ofSeconds(60),
+                    () -> tollgate("explain", "spare@c").expect(0).contains("slowed by c"));
+            assertThat(tollgate("queries").expect(0))
+                    .containsPattern("spare@c .* 3,600 s +0% +0% +c")
+                    .containsPattern("all@c .* - +100% +100%");
+        }
+        assertThat(run.expect(0)).contains("\"cores\":{\"c\":50.0}");
+        assertThat(tollgate("explain", "spare@c").expect(0))
+                .contains("to finish within 3,600 s", "ended: completed")
+                .doesNotContain("may now run");
     }
 
     @Test

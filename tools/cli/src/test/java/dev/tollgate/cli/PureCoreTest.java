@@ -34,6 +34,7 @@ class PureCoreTest {
         "dev.tollgate.model..",
         "dev.tollgate.placement..",
         "dev.tollgate.pricing..",
+        "dev.tollgate.spare..",
         "dev.tollgate.ledger..",
         "dev.tollgate.admission.."
     };
@@ -76,6 +77,7 @@ class PureCoreTest {
                         "dev.tollgate.model",
                         "dev.tollgate.placement",
                         "dev.tollgate.pricing",
+                        "dev.tollgate.spare",
                         "dev.tollgate.ledger",
                         "dev.tollgate.admission");
         PURE.check(core);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.wan.LinkTraffic;
@@ -14,6 +16,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,25 +33,32 @@ import org.junit.jupiter.api.io.TempDir;
 class RelayIT {
     private static final int BYTES = 2_000_000;
 
+    /** The file takes eight seconds at this rate, which leaves time to cancel its query. */
+    private static final double LINK_GBPS = 0.002;
+
     private final HttpClient http = HttpClient.newHttpClient();
 
     @Test
-    void theBytesKeepToTheRouteTheRateAndTheLeaseAndAreBilled(@TempDir Path folder) throws Exception {
+    void theBytesKeepToTheRouteTheLinksRateAndTheLeaseAndAreBilled(@TempDir Path folder) throws Exception {
         byte[] data = new byte[BYTES];
         new Random(1).nextBytes(data);
         Path exposed = Files.createDirectory(folder.resolve("data"));
         Files.write(exposed.resolve("file"), data);
-        Options options = Options.of(Launch.FOUR_SITES)
+        Options options = Options.of(withLinksOf(100 * LINK_GBPS))
                 .withScale(1)
                 .withExposure(new Exposure(List.of(new ExposedFolder("t", "d", exposed.toString(), null, null))));
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), options)) {
             String agent = cluster.nodes().node("a-agent-1").url() + "/v1/queries/";
             String relay = cluster.nodes().node("a-relay-1").url() + "/v1/queries/";
 
-            call("PUT", agent + "quick", query("quick", 2));
+            // The emulated links stay wide, so only the relays can keep to the rate.
+            call("PUT", agent.replace("queries/", "topology"), Json.text(withLinksOf(LINK_GBPS)));
+            call("PUT", agent + "quick", query("quick", 3600));
             long start = System.nanoTime();
             assertThat(read(relay + "quick").readAllBytes()).isEqualTo(data);
-            assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(1.8);
+            assertThat((System.nanoTime() - start) / 1e9)
+                    .as("its reserved rate would take an hour, and the link's eight seconds")
+                    .isGreaterThan(7.9);
             JsonNode traffic = call("GET", relay + "quick/traffic", "");
             assertThat(traffic.get("link_bytes")).hasToString("{\"c>a\":2000000,\"d>c\":2000000}");
             Map<String, Long> carried = cluster.wan().traffic().stream()
@@ -57,6 +67,9 @@ class RelayIT {
             assertThat(carried).containsOnlyKeys("c>a", "d>c");
             assertThat(carried.values()).allMatch(bytes -> bytes >= BYTES && bytes < 1.01 * BYTES);
 
+            assertThat(get(relay + "quick").statusCode())
+                    .as("a second copy was not paid for")
+                    .isEqualTo(402);
             call("POST", agent + "quick/complete", "{\"actual\": " + traffic + "}");
             assertThat(Launch.onCluster(folder, "usage", "--by", "link", "--csv")
                             .expect(0))
@@ -69,17 +82,29 @@ class RelayIT {
         }
     }
 
+    private static Topology withLinksOf(double gbps) {
+        return new Topology(
+                Launch.FOUR_SITES.sites(),
+                Launch.FOUR_SITES.links().stream()
+                        .map(link -> new Link(link.a(), link.b(), gbps, link.usdPerGb(), link.rttMs()))
+                        .toList());
+    }
+
     private static String query(String id, int seconds) {
         return """
                 {"id": "%s", "duration_s": %d, "lease_s": 200, "max_wait_s": 60, "compute_sites": ["a"],
                  "inputs": [{"sites": ["d"], "gb": 0.002, "cores": 1, "allowed_sites": ["a", "c", "d"]}]}""".formatted(id, seconds);
     }
 
-    private InputStream read(String query) throws Exception {
-        var response = http.send(
+    private HttpResponse<InputStream> get(String query) throws Exception {
+        return http.send(
                 HttpRequest.newBuilder(URI.create(query + "/inputs/0/files/t/file"))
                         .build(),
                 BodyHandlers.ofInputStream());
+    }
+
+    private InputStream read(String query) throws Exception {
+        var response = get(query);
         assertThat(response.statusCode()).isEqualTo(200);
         return response.body();
     }

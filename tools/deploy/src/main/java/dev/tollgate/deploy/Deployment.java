@@ -121,7 +121,7 @@ public record Deployment(
                 member.replica() ? dataDir + "/" + member.name() : null,
                 new Listen(
                         seat.httpAt(bound),
-                        seat.meshAt(bound),
+                        member.hasMesh() ? seat.meshAt(bound) : null,
                         member.replica() ? seat.thirdAt(bound) : null,
                         member.carriesData() ? seat.thirdAt(bound) : null),
                 added.foundingOf(member, founding),
@@ -135,7 +135,7 @@ public record Deployment(
                 relay(member));
     }
 
-    private NodeConfig.@Nullable Relay relay(Member member) {
+    private NodeConfig.@Nullable RelaySettings relay(Member member) {
         if (exposure == null || member.role() != NodeConfig.Role.RELAY) {
             return null;
         }
@@ -143,7 +143,7 @@ public record Deployment(
                 .filter(other -> member.asksAboutLeases(other.member()))
                 .map(other -> "https://" + other.http())
                 .toList();
-        return new NodeConfig.Relay(exposure.at(member.site()), urls, 1);
+        return exposure.settingsAt(member.site(), urls, 1);
     }
 
     /** Every name and address by which the node is called. */
@@ -161,9 +161,9 @@ public record Deployment(
                 to.role(),
                 to.site(),
                 to.replicaOf(),
-                seat.meshAt(seat.host()),
+                to.hasMesh() ? seat.meshAt(seat.host()) : null,
                 from.sharesLogWith(to) ? seat.thirdAt(seat.host()) : null,
-                from.site().equals(to.site()) ? null : seat.meshAt(overLink),
+                from.site().equals(to.site()) || !to.hasMesh() ? null : seat.meshAt(overLink),
                 from.carriesData() ? seat.thirdAt(overLink) : null);
     }
 }

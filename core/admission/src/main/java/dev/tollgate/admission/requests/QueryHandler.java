@@ -1,8 +1,10 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
-import dev.tollgate.admission.scheduling.Attempt;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.attempts.Urgency;
+import dev.tollgate.admission.loans.CellLoans;
 import dev.tollgate.admission.scheduling.Pipeline;
 import dev.tollgate.admission.scheduling.Takeovers;
 import dev.tollgate.admission.state.LeaderContext;
@@ -12,6 +14,7 @@ import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -31,19 +34,21 @@ public final class QueryHandler implements Pipeline.Listener {
     private static final long SURELY_DECIDED_MS = 5000;
 
     private static final Answer OVER_ITS_SHARE =
-            new Answer.Overloaded("This tenant's undecided queries have their share of the cell's memory.");
+            new Answer.Overloaded("This tenant's leases and undecided queries have their share of the cell's memory.");
 
     private final LeaderContext context;
     private final Decisions decisions;
     private final Pipeline pipeline;
     private final Map<String, Attempt> undecided = new LinkedHashMap<>();
     private final Set<Attempt> quotes = new LinkedHashSet<>();
-    private final MemoryBudget memory = new MemoryBudget();
+    private final MemoryBudget memory;
 
-    public QueryHandler(LeaderContext context, Decisions decisions) {
+    public QueryHandler(LeaderContext context, Decisions decisions, CellLoans loans) {
         this.context = context;
         this.decisions = decisions;
-        pipeline = new Pipeline(context, this);
+        memory = new MemoryBudget(
+                context.outbox().leaseMemory(), () -> context.states().ledger().replacedLeases());
+        pipeline = new Pipeline(context, loans, this);
     }
 
     public Pipeline pipeline() {
@@ -54,15 +59,16 @@ public final class QueryHandler implements Pipeline.Listener {
      * The ID is looked up before its query is checked, so that an old ID answers under any later topology. A lease is
      * told only by an entry that was proposed after the request came, since it may have run down or ended meanwhile.
      */
-    public void submit(Query query, long timeoutMs, Consumer<Answer> reply) {
+    public void submit(Request.Submit submit, Consumer<Answer> reply) {
+        Query query = submit.query();
         Attempt attempt = undecided.get(query.id());
         if (attempt != null && !attempt.admissionProposed()) {
-            join(attempt, query, timeoutMs, reply);
+            join(attempt, query, submit.timeoutMs(), reply);
             return;
         }
         Decided known = decisions.find(query.id());
         if (known == null && attempt == null) {
-            start(query, timeoutMs, reply);
+            start(submit, reply);
         } else if (known != null && known.settled()) {
             reply.accept(answer(query, known.query(), known.record()));
         } else {
@@ -70,7 +76,14 @@ public final class QueryHandler implements Pipeline.Listener {
         }
     }
 
-    /** Reads, completes or cancels. */
+    public void complete(String id, @Nullable Actual actual, Consumer<Answer> reply) {
+        if (actual != null && actual.fullSpeedS() != null) {
+            context.pricing().reported(id, actual.fullSpeedS());
+        }
+        act(new Entry.Complete(id, actual), id, reply);
+    }
+
+    /** Reads or cancels. */
     public void act(Entry entry, String id, Consumer<Answer> reply) {
         ask(entry, id, reply, found -> new Answer.Recorded(found.record()));
     }
@@ -80,13 +93,13 @@ public final class QueryHandler implements Pipeline.Listener {
                 new Entry.Renew(id),
                 id,
                 reply,
-                found -> found.record().mayRun()
+                found -> found.record().held()
                         ? new Answer.Recorded(found.record())
                         : new Answer.Conflict(found.record()));
     }
 
     public void quote(Query query, Consumer<Answer> reply) {
-        Attempt attempt = open(query, true, reply);
+        Attempt attempt = open(query, 0, true, reply);
         if (attempt != null) {
             attempt.callers.add(new Attempt.Caller(query, reply, 0));
             quotes.add(attempt);
@@ -99,34 +112,47 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     public void resign() {
-        undecided.values().forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
-        quotes.forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
+        undecided.values().forEach(attempt -> answerAll(attempt, Answer.RESIGNED));
+        quotes.forEach(attempt -> answerAll(attempt, Answer.RESIGNED));
         undecided.clear();
         quotes.clear();
     }
 
-    private void start(Query query, long timeoutMs, Consumer<Answer> reply) {
-        Attempt attempt = open(query, false, reply);
+    private void start(Request.Submit submit, Consumer<Answer> reply) {
+        Attempt attempt = open(submit.query(), submit.waitedMs(), false, reply);
         if (attempt != null) {
-            undecided.put(query.id(), attempt);
-            join(attempt, query, timeoutMs, reply);
+            undecided.put(submit.id(), attempt);
+            join(attempt, submit.query(), submit.timeoutMs(), reply);
         }
     }
 
     /** Null if the query is turned away at the door, and has had its reply. */
-    private @Nullable Attempt open(Query query, boolean isQuote, Consumer<Answer> reply) {
+    private @Nullable Attempt open(Query query, long waitedMs, boolean isQuote, Consumer<Answer> reply) {
         Answer obstacle = obstacle(query);
         if (obstacle != null) {
             reply.accept(obstacle);
             return null;
         }
         TenantLimit rules = context.states().estate().rulesOf(query.tenant());
+        long arrivedAt = context.time().stamp();
+        long submittedAt = arrivedAt - waitedMs * Timeline.MILLISECOND;
+        Double finishWithinS = rules.finishWithinS(query);
+        Urgency urgency = finishWithinS == null
+                ? null
+                : new Urgency(
+                        submittedAt,
+                        finishWithinS,
+                        query.durationS(),
+                        context.pricing().shortestS(query),
+                        context.pricing().longestS(query));
         Attempt attempt = new Attempt(
                 query,
                 rules.value(query),
-                isQuote ? 0 : rules.maxWaitS(query),
-                context.time().stamp(),
-                isQuote);
+                isQuote ? 0 : rules.longestWaitS(query),
+                submittedAt,
+                arrivedAt,
+                isQuote,
+                urgency);
         if (!memory.tryAdd(attempt)) {
             reply.accept(OVER_ITS_SHARE);
             return null;
@@ -136,15 +162,16 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     private @Nullable Answer obstacle(Query query) {
-        LedgerView view = context.states().books();
+        LedgerView view = context.states().ledger();
         if (view.fenced(view.cell())) {
             return new Answer.Gone("This ID's cell is fenced. Use an ID with the @SITE of another cell.");
         }
         if (pipeline.isOverloaded(query.tenant())) {
-            return Leader.OVERLOADED;
+            return Answer.OVERLOADED;
         }
         try {
             view.estate().checkSites(query);
+            view.estate().checkLevel(query);
             Takeovers.check(query, view.estate(), decisions);
             return null;
         } catch (InvalidInputException fault) {
@@ -154,7 +181,7 @@ public final class QueryHandler implements Pipeline.Listener {
 
     private void join(Attempt attempt, Query query, long timeoutMs, Consumer<Answer> reply) {
         if (attempt.callers.size() >= MAX_CALLERS_PER_ID) {
-            tellPending(attempt.callers.remove(0));
+            tellPending(attempt, attempt.callers.remove(0));
         }
         Attempt.Caller caller =
                 new Attempt.Caller(query, reply, context.proposals().nextSeq());
@@ -162,15 +189,16 @@ public final class QueryHandler implements Pipeline.Listener {
         if (attempt.mayWait() || timeoutMs < SURELY_DECIDED_MS) {
             caller.timeout = context.time().timeout(context.time().now() + timeoutMs * Timeline.MILLISECOND, () -> {
                 if (attempt.callers.remove(caller)) {
-                    tellPending(caller);
+                    tellPending(attempt, caller);
                 }
             });
         }
     }
 
     /** Only a commit since the request came shows that no later leader has decided the ID. */
-    private void tellPending(Attempt.Caller caller) {
-        Answer pending = new Answer.Pending(caller.query.id());
+    private void tellPending(Attempt attempt, Attempt.Caller caller) {
+        Answer pending = new Answer.Pending(
+                caller.query.id(), attempt.waitedBy(context.time().now()) / Timeline.MILLISECOND);
         if (context.proposals().hasApplied(caller.nextSeq)) {
             caller.reply.accept(pending);
         } else {

@@ -2,9 +2,11 @@ package dev.tollgate.admission.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -16,16 +18,29 @@ import java.util.stream.Collectors;
 /**
  * The queries that are due to be planned. Each tenant has its own queue, and the one that has had least planning time
  * goes next: start-time fair queueing. So a tenant that floods the cell delays, and is refused for, only its own queue.
+ *
+ * <p>A batch is answered only once all of it is decided, and its admitted queries hold their room idle until then. So
+ * while the backlog is short, deep queues pool their turns, and spend them on whichever query came first.
  */
 public final class Intake {
     /** Planning yields after this long, so that renewals, echoes and commits do not wait behind a backlog. */
     public static final long TURN = 5 * Timeline.MILLISECOND;
 
     /** What a plan is taken to cost until it has been timed, and at least. */
-    private static final long TIME_PER_INPUT = 10;
+    private static final long TIME_PER_INPUT = 5;
 
     /** Past this delay a tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
+
+    /** A longer queue than this is deep. Shallow ones keep their own turns. */
+    private static final int SHALLOW = 8;
+
+    // Turns are pooled while the oldest query has waited between these. Crowds that come together are still mixed
+    // fairly.
+    private static final long POOLED_FROM = 2 * TURN;
+    private static final long POOLED_UNTIL = MAX_DELAY / 3;
+
+    private static final Comparator<Lane> OLDEST = Comparator.comparingLong(lane -> lane.arrivals.element().arrivedAt);
 
     private static final class Lane implements Comparable<Lane> {
         /** Those that were planned before, which go first. */
@@ -36,6 +51,8 @@ public final class Intake {
         /** The planning time that it has had, counted on from that of the lane that was being served when it came. */
         long served;
 
+        boolean pooled;
+
         Lane(long order, long served) {
             this.order = order;
             this.served = served;
@@ -43,6 +60,10 @@ public final class Intake {
 
         boolean isEmpty() {
             return again.isEmpty() && arrivals.isEmpty();
+        }
+
+        boolean isDeep() {
+            return again.isEmpty() && arrivals.size() > SHALLOW;
         }
 
         @Override
@@ -81,10 +102,13 @@ public final class Intake {
                 next.add(lane);
             }
         }
+        PriorityQueue<Lane> pooled = pooledLanes();
         virtualTime = next.isEmpty() ? virtualTime : next.element().served;
         for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
             Lane lane = next.remove();
-            Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
+            Attempt attempt = lane.pooled
+                    ? takeOldest(pooled)
+                    : lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
             size--;
             due.add(attempt);
             lane.served += estimate(attempt);
@@ -94,6 +118,28 @@ public final class Intake {
             }
         }
         return due;
+    }
+
+    private PriorityQueue<Lane> pooledLanes() {
+        long delay = longestDelay();
+        PriorityQueue<Lane> pooled = new PriorityQueue<>(OLDEST);
+        for (Lane lane : lanes.values()) {
+            lane.pooled = delay > POOLED_FROM && delay < POOLED_UNTIL && lane.isDeep();
+            if (lane.pooled) {
+                pooled.add(lane);
+            }
+        }
+        return pooled;
+    }
+
+    private static Attempt takeOldest(PriorityQueue<Lane> pooled) {
+        Lane oldest = pooled.remove();
+        Attempt attempt = oldest.arrivals.remove();
+        oldest.pooled = oldest.isDeep();
+        if (oldest.pooled) {
+            pooled.add(oldest);
+        }
+        return attempt;
     }
 
     void planned(Attempt attempt, long took) {
@@ -150,6 +196,6 @@ public final class Intake {
     }
 
     private static long estimate(Attempt attempt) {
-        return TIME_PER_INPUT * attempt.query.inputs().size();
+        return TIME_PER_INPUT * attempt.inputs;
     }
 }

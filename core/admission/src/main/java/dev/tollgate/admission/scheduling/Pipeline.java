@@ -1,22 +1,23 @@
 package dev.tollgate.admission.scheduling;
 
-import static dev.tollgate.admission.scheduling.Attempt.State.COMMITTING;
-import static dev.tollgate.admission.scheduling.Attempt.State.DONE;
-import static dev.tollgate.admission.scheduling.Attempt.State.PLANNING;
-import static dev.tollgate.admission.scheduling.Attempt.State.SECURING;
-import static dev.tollgate.admission.scheduling.Attempt.State.WAITING;
+import static dev.tollgate.admission.attempts.Attempt.State.COMMITTING;
+import static dev.tollgate.admission.attempts.Attempt.State.DONE;
+import static dev.tollgate.admission.attempts.Attempt.State.PLANNING;
+import static dev.tollgate.admission.attempts.Attempt.State.SECURING;
+import static dev.tollgate.admission.attempts.Attempt.State.WAITING;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.attempts.Booking;
+import dev.tollgate.admission.attempts.Urgency;
 import dev.tollgate.admission.liveness.ProofOfLife;
 import dev.tollgate.admission.liveness.StallDetector;
-import dev.tollgate.admission.loans.Earmarks;
+import dev.tollgate.admission.loans.CellLoans;
+import dev.tollgate.admission.state.GuardedPricing;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
-import dev.tollgate.admission.waiting.CheaperLater;
-import dev.tollgate.admission.waiting.Holds;
 import dev.tollgate.admission.waiting.WaitingRoom;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
@@ -25,6 +26,7 @@ import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,14 +81,13 @@ public final class Pipeline implements Booking.Listener {
     private final Intake intake;
     private final TenantPlanner tenants;
     private final Drafts drafts;
-    private final RunningQueries running;
-    private final Holds holds;
+    private final SparePlanner spare;
     private final WaitingRoom waitingRoom;
-    private final CheaperLater cheaperLater;
     private final Earmarks earmarks;
     private final Takeovers takeovers;
     private final StallDetector stalls;
     private final ProofOfLife proofs;
+    private final EarlyPins pins;
     private final Deque<Booking> secured = new ArrayDeque<>();
     /** Secured, but planned without a limit that is on its way through the log. */
     private final List<Booking> overtaken = new ArrayList<>();
@@ -94,30 +95,28 @@ public final class Pipeline implements Booking.Listener {
     private long slowTurnAt = Timeline.LONG_AGO;
     private long waitersRestUntil = Timeline.LONG_AGO;
 
-    public Pipeline(LeaderContext context, Listener listener) {
+    public Pipeline(LeaderContext context, CellLoans loans, Listener listener) {
         this.context = context;
         this.listener = listener;
         states = context.states();
         time = context.time();
-        timeouts = context.timeouts();
         pricing = context.pricing();
         intake = new Intake(time);
         tenants = new TenantPlanner(states);
         drafts = new Drafts(context);
-        running = new RunningQueries(time);
-        holds = new Holds(context, running);
-        waitingRoom = new WaitingRoom(context, running, holds, this::timeIsUp);
-        cheaperLater = new CheaperLater(context, running);
+        spare = new SparePlanner(context);
+        waitingRoom = new WaitingRoom(context, this::timeIsUp);
+        timeouts = new TimeoutPolicy(context, waitingRoom);
         earmarks = new Earmarks(states, time, this);
         takeovers = new Takeovers(context);
         stalls = new StallDetector(context);
         proofs = new ProofOfLife(context, stalls, this);
-        ageDemand();
+        pins = new EarlyPins(context, loans, this);
     }
 
     public void start(Attempt attempt) {
         attempt.expectedS = pricing.expectedS(attempt.query);
-        attempt.bulk = attempt.query.cores() * attempt.expectedS / attempt.value;
+        attempt.bulk = attempt.cores * attempt.expectedS / attempt.value;
         intake.add(attempt);
     }
 
@@ -142,59 +141,61 @@ public final class Pipeline implements Booking.Listener {
 
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
     private void plan(Attempt attempt, @Nullable Plan draft) {
-        Query query = attempt.query;
-        holds.giveBack(attempt);
-        Plan plan = draft != null ? draft : planNow(query, attempt.value);
-        if (plan.verdict() instanceof Verdict.Refuse refuse
-                && !attempt.isQuote
-                && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
-            plan = planNow(query, attempt.value);
+        Claims lent = waitingRoom.lentTo(attempt);
+        Plan plan = draft != null && (lent.size() == 0 || draft.verdict() instanceof Verdict.Place)
+                ? draft
+                : states.without(lent, () -> planFloor(attempt));
+        if (!attempt.isQuote && !attempt.wasPlanned()) {
+            noteFirstPlan(attempt, plan);
+        }
+        if (attempt.urgency != null) {
+            plan = spare.withDeadline(orOnSpare(plan, attempt, attempt.urgency), attempt, attempt.urgency);
         }
         if (attempt.isQuote) {
             dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
             return;
         }
-        if (!attempt.wasPlanned()) {
-            noteFirstPlan(attempt, plan);
-        }
         if (plan.verdict() instanceof Verdict.Place place) {
+            long savesUntil = timeouts.savesMoneyUntil(attempt);
             Decision.Rejection cheaper =
-                    cheaperLater.worthWaitingFor(attempt, place.admission().placement());
+                    waitingRoom.cheaperBy(savesUntil, attempt, place.admission().placement());
             if (cheaper == null) {
                 book(attempt, place.admission(), plan);
             } else {
-                await(attempt, cheaper, CheaperLater.givesUpAt(attempt));
+                await(attempt, cheaper, savesUntil);
             }
         } else {
             waitOrReject(attempt, ((Verdict.Refuse) plan.verdict()).rejection());
         }
     }
 
-    /** Step 2. Counts the placement against the room at once, and sends for its probes and loans. */
+    /** Step 2. Counts the placement against the room at once, and sends for its probes, loans and pins. */
     private void book(Attempt attempt, Decision.Admission admission, Plan plan) {
         Claims claims = plan.claims();
         attempt.moveTo(SECURING);
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
+        Claims carried = attempt.query.replaces() == null ? null : takeovers.carried(attempt.query, claims);
         Booking booking = new Booking(
                 attempt,
-                admission,
-                takeovers.onTop(attempt.query, claims),
-                plan.guaranteed(),
+                new Entry.Admit(attempt.query, admission, plan.guaranteed(), carried),
+                takeovers.onTop(attempt.query, claims, carried),
                 provenSince,
                 states.estate());
         attempt.booking = booking;
-        running.add(attempt.query, claims, attempt.expectedS);
+        waitingRoom.booked(attempt, claims);
+        states.spareDemand().add(attempt.query, admission.placement(), states.estate());
         timeouts.foundRoom(attempt);
         earmarks.book(booking);
-        proofs.require(booking);
+        proofs.require(booking, plan.touched());
+        long timeLeft = timeouts.timeToSecure(attempt);
+        pins.require(booking, timeLeft);
         if (booking.missing == 0) {
             secured(booking);
         }
         // With less time than a silence takes, it may fail with nothing silent. The last setback is then the cause.
-        long timeLeft = timeouts.timeToSecure(attempt);
         Decision.Rejection cause =
-                timeLeft < timeouts.silenceLimit() && attempt.failedPlans > 0 ? attempt.lastSetback : null;
+                timeLeft < context.silences().limit() && attempt.failedPlans > 0 ? attempt.lastSetback : null;
         booking.timeout = time.timeout(time.now() + timeLeft, () -> timeOut(booking, cause));
     }
 
@@ -207,10 +208,8 @@ public final class Pipeline implements Booking.Listener {
             } else if (booking.open && stillGood(booking)) {
                 booking.open = false;
                 booking.attempt.moveTo(COMMITTING);
-                context.proposals()
-                        .add(
-                                new Entry.Admit(booking.attempt.query, booking.admission, booking.guaranteed),
-                                outcome -> committed(booking, outcome));
+                context.proposals().add(booking.entry, outcome -> committed(booking, outcome));
+                pins.log(booking);
             }
         }
     }
@@ -233,12 +232,19 @@ public final class Pipeline implements Booking.Listener {
     private void waitOrReject(Attempt attempt, Decision.Rejection refusal) {
         long finalAt = timeouts.finalAt(attempt, refusal);
         if (finalAt > time.now()) {
+            if (timeouts.mayHoldRoom(attempt)) {
+                waitingRoom.holdRoom(
+                        attempt,
+                        refusal,
+                        () -> takeovers.onTop(attempt.query, planFloor(attempt).claims(), null));
+            }
             await(attempt, refusal, finalAt);
         } else if (refusal.reason().equals(Reasons.UNREACHABLE) && stalls.doubts(refusal)) {
-            dismiss(attempt, Leader.OVERLOADED);
+            dismiss(attempt, Answer.OVERLOADED);
         } else {
             attempt.moveTo(COMMITTING);
-            pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
+            waitingRoom.rejected(attempt, refusal);
+            countAsRefused(attempt, refusal);
             context.proposals()
                     .add(
                             new Entry.Reject(attempt.query, refusal),
@@ -248,7 +254,6 @@ public final class Pipeline implements Booking.Listener {
 
     private void await(Attempt attempt, Decision.Rejection refusal, long until) {
         attempt.moveTo(WAITING);
-        attempt.waits++;
         attempt.failedPlans = 0;
         attempt.lastSetback = refusal;
         waitingRoom.add(attempt, refusal, until);
@@ -314,17 +319,15 @@ public final class Pipeline implements Booking.Listener {
 
     /** The ID has its decision, whether from this attempt or from a cancellation. */
     public void finish(Attempt attempt) {
-        if (attempt.waits > 0) {
-            waitingRoom.remove(attempt);
-            holds.giveBack(attempt);
-        }
+        waitingRoom.finished(attempt);
         abandonBooking(attempt);
         attempt.moveTo(DONE);
     }
 
     public void released(Decided ended) {
         Query query = Objects.requireNonNull(ended.query());
-        running.remove(query.id());
+        waitingRoom.released(query.id());
+        states.spareDemand().remove(query.id());
         pricing.released(query, ((Decision.Admission) ended.decision()).placement(), time.nowS());
     }
 
@@ -344,6 +347,10 @@ public final class Pipeline implements Booking.Listener {
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
         long plan = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
         return Math.min(proofs.nextRound(), Math.min(proposal, plan));
+    }
+
+    public boolean hasSecured() {
+        return !secured.isEmpty();
     }
 
     public ProofOfLife proofs() {
@@ -394,7 +401,7 @@ public final class Pipeline implements Booking.Listener {
             if (draft == null) {
                 left.add(attempt);
             } else {
-                plan(attempt, checked(attempt.query, draft));
+                plan(attempt, draft);
                 intake.planned(attempt, attempt.planningTime);
             }
         }
@@ -418,45 +425,42 @@ public final class Pipeline implements Booking.Listener {
         waitersRestUntil = time.now() + (took < Intake.TURN ? 0 : REST_PER_PLANNING_TIME * took);
     }
 
-    private Plan planNow(Query query, double threshold) {
-        return takeovers.plan(query, () -> checked(query, tenants.plan(query, threshold, pricing::plan)));
+    /** A query without a deadline has a floor of 1. */
+    private Plan planFloor(Attempt attempt) {
+        if (attempt.urgency != null && attempt.urgency.isTooLateForAFloor(time.now())) {
+            return Plan.refusing(Refusals.noSpare(attempt.query, List.of()));
+        }
+        double floor = attempt.floorAt(time.now());
+        return planBy(attempt, (query, value, room) -> pricing.plan(query, floor, value, room));
     }
 
-    /** Adds what the planner does not see: quotas, and cells that do not answer. */
-    private Plan checked(Query query, Plan draft) {
-        Decision.Rejection refusal;
-        if (draft.verdict() instanceof Verdict.Refuse refuse) {
-            refusal = Refusals.blameSilentOwner(
-                    query, Refusals.blameCoreQuota(query, refuse.rejection(), states), states);
-        } else {
-            refusal = Refusals.overQuota(query, draft.claims(), states);
+    /** While it can have neither, the query waits for what stood in the way of its floor, as long as one may come. */
+    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
+        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
+            return atFloor;
         }
-        return refusal == null ? draft : Plan.refusing(refusal);
+        countAsRefused(attempt, refuse.rejection());
+        Plan onSpare = planBy(attempt, (query, value, room) -> spare.plan(query, attempt, urgency));
+        boolean floorMayCome = refuse.rejection().retryable() && !urgency.isTooLateForAFloor(time.now());
+        return onSpare.verdict() instanceof Verdict.Refuse && floorMayCome ? atFloor : onSpare;
+    }
+
+    private Plan planBy(Attempt attempt, Planner planner) {
+        Query query = attempt.query;
+        return takeovers.plan(query, () -> tenants.plan(query, attempt.value, planner));
+    }
+
+    /** The prices hear once of each query that is refused, or is refused a floor. */
+    private void countAsRefused(Attempt attempt, Decision.Rejection refusal) {
+        if (!attempt.isQuote && !attempt.countedAsRefused) {
+            attempt.countedAsRefused = true;
+            pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
+        }
     }
 
     private void noteFirstPlan(Attempt attempt, Plan plan) {
         attempt.deadline = timeouts.deadlineOf(attempt);
         pricing.planned(attempt.query, attempt.value, plan.verdict(), time.nowS());
-        Claims claims = plan.claims();
-        for (int claim = 0; claim < claims.size(); claim++) {
-            states.get(claims.resources()[claim]).demand.add(attempt.value, claims.amounts()[claim], attempt.expectedS);
-        }
-        if (plan.verdict() instanceof Verdict.Refuse refuse
-                && refuse.rejection().retryable()
-                && !attempt.mayWait()) {
-            for (Decision.Blocker blocker : refuse.rejection().blockedBy()) {
-                states.named(blocker.resource()).demand.add(attempt.value, blocker.needed(), attempt.expectedS);
-            }
-        }
-    }
-
-    private void ageDemand() {
-        time.at(time.now() + Timeline.SECOND, () -> {
-            for (int resource = 0; resource < states.count(); resource++) {
-                states.get(resource).demand.age();
-            }
-            ageDemand();
-        });
     }
 
     private boolean stillGood(Booking booking) {
@@ -477,7 +481,8 @@ public final class Pipeline implements Booking.Listener {
 
     private void abandonBooking(Attempt attempt) {
         if (attempt.booking != null) {
-            running.remove(attempt.query.id());
+            waitingRoom.released(attempt.query.id());
+            states.spareDemand().remove(attempt.query.id());
             dropBooking(attempt);
         }
     }
@@ -485,6 +490,7 @@ public final class Pipeline implements Booking.Listener {
     private void dropBooking(Attempt attempt) {
         if (attempt.booking != null) {
             earmarks.drop(attempt.booking);
+            pins.drop(attempt.booking);
             attempt.booking = null;
         }
     }

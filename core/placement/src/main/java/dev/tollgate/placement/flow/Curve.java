@@ -21,6 +21,13 @@ final class Curve {
     final int resource;
     final boolean affectsRoutes;
 
+    /** The search that it was last opened for. */
+    long openedIn;
+    /** For a link: whether it and the sites at its ends answer. */
+    boolean reachable;
+    /** What a unit costs whatever the load: the bill. */
+    double flatPrice;
+
     double free;
     double load;
     int segment;
@@ -38,7 +45,6 @@ final class Curve {
     private double capacity;
     private double headroom;
     private double demand;
-    private double flatPrice;
     private int drawn;
     private double drawnCost;
     private double[] ends = new double[2];

@@ -5,6 +5,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The estate's graph in flat arrays, without the links that carry nothing. */
 final class FlowNetwork {
@@ -25,6 +26,11 @@ final class FlowNetwork {
 
     /** By resource: the names of the sites at its ends. Most routes are one site or one link, and share these. */
     private final List<List<String>> ends;
+
+    /** By root, each made when it is first needed. */
+    private final @Nullable BillTree[] billsFrom;
+
+    private final @Nullable BillTree[] billsToward;
 
     FlowNetwork(Estate estate) {
         this.estate = estate;
@@ -47,12 +53,24 @@ final class FlowNetwork {
         compute = new int[sites];
         siteNames = new String[sites];
         states = new Site.State[sites];
+        billsFrom = new BillTree[sites];
+        billsToward = new BillTree[sites];
         IntStream.range(0, sites).forEach(this::describe);
         ends = IntStream.range(0, budget).mapToObj(this::endsOf).toList();
     }
 
     boolean isLink(int resource) {
         return resource != budget && from[resource] != to[resource];
+    }
+
+    BillTree bills(int root, boolean outward) {
+        @Nullable BillTree[] trees = outward ? billsFrom : billsToward;
+        BillTree tree = trees[root];
+        if (tree == null) {
+            tree = new BillTree(this, root, outward);
+            trees[root] = tree;
+        }
+        return tree;
     }
 
     /** The sites along so many links, or the one site if there are none. */

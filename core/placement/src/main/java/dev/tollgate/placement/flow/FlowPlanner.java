@@ -52,8 +52,18 @@ public final class FlowPlanner implements Planner {
     }
 
     @Override
+    public Costs prices(Query query, AvailableCapacity room) {
+        return tariff.present(query, room);
+    }
+
+    @Override
     public Verdict plan(Query query, double value, AvailableCapacity room) {
-        FlowDemand demand = new FlowDemand(network, query, onlyJoinsMove, query.maxUsd());
+        return planAtSpeed(query, 1, value, room);
+    }
+
+    @Override
+    public Verdict planAtSpeed(Query query, double speed, double value, AvailableCapacity room) {
+        FlowDemand demand = new FlowDemand(network, query, speed, onlyJoinsMove, query.maxUsd());
         Costs present = tariff.present(query, room);
         SolverOutcome outcome = solver.solve(demand, room, present);
         Flow best = outcome.fitting();
@@ -88,7 +98,8 @@ public final class FlowPlanner implements Planner {
         if (excess <= value) {
             return place(demand, best, room, present, excess, value);
         }
-        BigDecimal needed = Messages.roundedUp(excess);
+        double charge = Math.max(0, cost - tally.of(best.parts()).cost(idle));
+        BigDecimal needed = Messages.roundedUp(tariff.valueNeeded(demand.query, excess, charge));
         List<Decision.Blocker> dear = blockers.dear(room, present, idle, excess, best, ideal);
         return new Verdict.Refuse(new Decision.Rejection(
                 demand.query.id(),
@@ -102,7 +113,7 @@ public final class FlowPlanner implements Planner {
     private Verdict place(
             FlowDemand demand, Flow flow, AvailableCapacity room, Costs present, double excess, double value) {
         List<Flow.Part> parts = Slivers.without(flow, demand, room, present, tally);
-        return new Verdict.Place(
-                new Decision.Admission(demand.query.id(), Placements.of(network, parts, tally, room), excess, value));
+        return new Verdict.Place(new Decision.Admission(
+                demand.query.id(), Placements.of(network, parts, demand.speed, tally, room), excess, value));
     }
 }

@@ -2,8 +2,7 @@ package dev.tollgate.placement.flow;
 
 import static java.lang.Double.POSITIVE_INFINITY;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +11,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class FlowRouter {
     static final int NOWHERE = -1;
+
     private static final int[] NO_LINKS = {};
+
+    /** Which rise in a site's price counts, beyond the price of its next core. */
+    private enum Bend {
+        NONE,
+        /** That from the task on top of the present load. */
+        ON_TOP,
+        /** That from the task alone, which it meets whatever else moves away. */
+        ALONE
+    }
 
     private final FlowNetwork network;
     private final ResourceCosts market;
     private final Effort effort;
-    private final List<PathTree> fromCopies = new ArrayList<>();
     private final PathTree toResult;
     private final int[] resultSite = new int[1];
+    private PathTree[] fromCopies = {};
+
+    /** The least that the task in hand might pay, bit by bit, at a site whose price rises before all of it is there. */
+    private double leastBeforeBend;
+
+    private double passedOver;
 
     FlowRouter(FlowNetwork network, ResourceCosts market, Effort effort) {
         this.network = network;
@@ -29,90 +43,98 @@ final class FlowRouter {
     }
 
     void open(FlowDemand demand) {
-        while (fromCopies.size() < demand.commodities.length) {
-            fromCopies.add(new PathTree(network, market, effort, true));
+        int known = fromCopies.length;
+        if (known < demand.commodities.length) {
+            fromCopies = Arrays.copyOf(fromCopies, demand.commodities.length);
+            for (int input = known; input < fromCopies.length; input++) {
+                fromCopies[input] = new PathTree(network, market, effort, true);
+            }
         }
-        resultSite[0] = demand.resultSite;
-        refreshResultTree();
+        for (Commodity commodity : demand.commodities) {
+            fromCopies[commodity.input()].open(commodity.copies(), commodity.allowed());
+        }
+        if (demand.resultSite != NOWHERE) {
+            resultSite[0] = demand.resultSite;
+            toResult.open(resultSite, null);
+        }
+        passedOver = 0;
     }
 
     /** Outputs are small, so their routes may lag behind prices until the caller asks for this. */
     void refreshResultTree() {
-        if (resultSite[0] != NOWHERE) {
-            toResult.refresh(resultSite, null, 0);
-        }
+        toResult.refresh(0);
     }
 
     /**
-     * The site at which the task is cheapest, if it is under the bound there.
+     * The site at which the task is cheapest, if it is under the bound there. Sites are tried in order of the bill for
+     * the task's first member, until that alone is too much.
      *
      * @param favorRoom for a first guess: count what the whole task would pay at a site, and what it would overflow
      */
     int cheapestSite(FlowTask task, boolean favorRoom, double bound) {
         PathTree lead = refreshTrees(task, favorRoom);
-        int best = NOWHERE;
         double leadKbps = task.members()[0].kbps();
-        for (int rank = 0; lead.mayBeWithin(rank, bound / leadKbps); rank++) {
-            int site = lead.nearest(rank);
-            if (site == PathTree.END || leadPrice(task, site) >= bound) {
-                break;
-            }
-            if (task.mayRunAt(site) && market.takesWork(site)) {
-                Curve compute = market.curve(network.compute[site]);
-                double bend = favorRoom ? compute.bend(compute.load + task.millicores()) : 0;
-                double price = priceAt(task, site, bend, bound);
-                if (price < bound) {
-                    bound = price;
-                    best = site;
+        Bend bend = favorRoom ? Bend.ON_TOP : Bend.NONE;
+        int best = NOWHERE;
+        leastBeforeBend = POSITIVE_INFINITY;
+        boolean near = true;
+        for (int rank = 0; near; rank++) {
+            near = false;
+            for (int root = 0; root < lead.rootCount(); root++) {
+                BillTree bills = lead.bills(root);
+                int site = rank < bills.nearest.length ? bills.nearest[rank] : NOWHERE;
+                if (site != NOWHERE && leadKbps * market.billOf(bills.usdPerGb[site]) < bound) {
+                    near = true;
+                    double price = lead.billsFor(site) == bills ? priceAt(task, site, bend, bound) : bound;
+                    if (price < bound) {
+                        bound = price;
+                        best = site;
+                    }
                 }
             }
         }
+        if (favorRoom) {
+            notePassedOver(task, bound);
+        }
         return best;
+    }
+
+    /** The most that the first guesses may have lost by favoring room, were no price to change. */
+    double passedOver() {
+        return passedOver;
     }
 
     /** Whether the task's inputs can get to the site, and its outputs away. If so, their routes are known. */
     boolean canRunAt(FlowTask task, int site) {
         refreshTrees(task, true);
-        return site != NOWHERE && priceAt(task, site, 0, POSITIVE_INFINITY) < POSITIVE_INFINITY;
+        passedOver = POSITIVE_INFINITY;
+        return site != NOWHERE && priceAt(task, site, Bend.NONE, POSITIVE_INFINITY) < POSITIVE_INFINITY;
     }
 
     /** For each site, a lower bound on the price of a whole task there. It is exact where it is under the bound. */
     double[] sitePrices(FlowTask task, double bound) {
-        PathTree lead = refreshTrees(task, false);
+        refreshTrees(task, false);
         double[] prices = new double[network.sites];
-        double beyond = POSITIVE_INFINITY;
-        int near = 0;
-        for (int site; (site = lead.nearest(near)) != PathTree.END; near++) {
-            if (leadPrice(task, site) > bound) {
-                beyond = leadPrice(task, site);
-                break;
-            }
-        }
         for (int site = 0; site < prices.length; site++) {
-            prices[site] = task.mayRunAt(site) ? beyond : POSITIVE_INFINITY;
+            prices[site] = priceAt(task, site, Bend.ALONE, bound);
         }
-        for (int rank = 0; rank < near; rank++) {
-            int site = lead.nearest(rank);
-            prices[site] = task.mayRunAt(site) && market.takesWork(site)
-                    ? priceAt(task, site, market.curve(network.compute[site]).bend(task.millicores()), bound)
-                    : POSITIVE_INFINITY;
-        }
-        effort.spend(prices.length + 10L * near);
         return prices;
     }
 
     /** The price of the cheapest column of one input at a site. Past the bound it is only a lower bound. */
     double priceAt(Commodity commodity, int site, double bound) {
-        PathTree tree = fromCopies.get(commodity.input());
-        tree.refresh(commodity.copies(), commodity.allowed(), 0);
-        double price = commodity.millicores() * market.curve(network.compute[site]).price;
-        price = plusRoute(price, tree, commodity.kbps(), site, bound);
-        return commodity.outputKbps() > 0 ? plusRoute(price, toResult, commodity.outputKbps(), site, bound) : price;
+        PathTree tree = fromCopies[commodity.input()];
+        tree.refresh(0);
+        double price = commodity.millicores() * market.curve(network.compute[site]).price
+                + tree.leastPrice(site, commodity.kbps())
+                + leastOfOutput(commodity.outputKbps(), site);
+        price = withRoute(price, tree, commodity.kbps(), site, bound);
+        return commodity.outputKbps() > 0 ? withRoute(price, toResult, commodity.outputKbps(), site, bound) : price;
     }
 
     /** The routes that the last search found to a site that it priced under its bound. */
     Column column(FlowDemand demand, Commodity commodity, int site) {
-        int[] route = fromCopies.get(commodity.input()).route(site);
+        int[] route = fromCopies[commodity.input()].route(site);
         int[] resultRoute = commodity.outputKbps() > 0 ? toResult.route(site) : NO_LINKS;
         return new Column(network, demand, commodity, site, route, resultRoute);
     }
@@ -126,35 +148,61 @@ final class FlowRouter {
 
     private PathTree refreshTrees(FlowTask task, boolean favorRoom) {
         for (Commodity member : task.members()) {
-            fromCopies.get(member.input()).refresh(member.copies(), member.allowed(), favorRoom ? member.kbps() : 0);
+            fromCopies[member.input()].refresh(favorRoom ? member.kbps() : 0);
         }
-        return fromCopies.get(task.members()[0].input());
+        return fromCopies[task.members()[0].input()];
     }
 
-    /** What the first member pays to get to a site that its tree has reached. No farther site costs the task less. */
-    private double leadPrice(FlowTask task, int site) {
-        Commodity lead = task.members()[0];
-        return lead.kbps() * fromCopies.get(lead.input()).distanceTo(site, POSITIVE_INFINITY);
-    }
-
-    private double priceAt(FlowTask task, int site, double bend, double bound) {
-        double price = bend + task.millicores() * market.curve(network.compute[site]).price;
+    private void notePassedOver(FlowTask task, double price) {
+        passedOver += price > leastBeforeBend ? price - leastBeforeBend : 0;
         for (Commodity member : task.members()) {
-            price = plusRoute(price, fromCopies.get(member.input()), member.kbps(), site, bound);
+            if (fromCopies[member.input()].avoidedALink()) {
+                passedOver = POSITIVE_INFINITY;
+            }
         }
-        return task.outputKbps() > 0 ? plusRoute(price, toResult, task.outputKbps(), site, bound) : price;
     }
 
-    private static double plusRoute(double price, PathTree tree, double kbps, int site, double bound) {
+    /** It starts from lower bounds, and makes them exact, the quickest first, for as long as the sum is under the bound. */
+    private double priceAt(FlowTask task, int site, Bend bend, double bound) {
+        effort.spend(2L + task.members().length);
+        if (!task.mayRunAt(site)) {
+            return POSITIVE_INFINITY;
+        }
+        double price = leastOfOutput(task.outputKbps(), site);
+        for (Commodity member : task.members()) {
+            price += fromCopies[member.input()].leastPrice(site, member.kbps());
+        }
         if (price >= bound) {
             return price;
         }
-        double limit = (bound - price) / kbps;
-        double distance = tree.distanceTo(site, limit);
-        if (distance == POSITIVE_INFINITY) {
+        if (!market.takesWork(site)) {
             return POSITIVE_INFINITY;
         }
+        Curve compute = market.curve(network.compute[site]);
+        price += task.millicores() * compute.price;
+        double load = task.millicores() + (bend == Bend.ON_TOP ? compute.load : 0);
+        if (bend != Bend.NONE && price < bound && load > compute.end(compute.segment)) {
+            leastBeforeBend = price < leastBeforeBend ? price : leastBeforeBend;
+            price += compute.bend(load);
+        }
+        for (Commodity member : task.members()) {
+            price = withRoute(price, fromCopies[member.input()], member.kbps(), site, bound);
+        }
+        return task.outputKbps() > 0 ? withRoute(price, toResult, task.outputKbps(), site, bound) : price;
+    }
+
+    private double leastOfOutput(double kbps, int site) {
+        return kbps > 0 ? toResult.leastPrice(site, kbps) : 0;
+    }
+
+    /** Puts a route's own price in place of its lower bound. */
+    private static double withRoute(double price, PathTree tree, double kbps, int site, double bound) {
+        if (price >= bound) {
+            return price;
+        }
+        double rest = price - tree.leastPrice(site, kbps);
+        double route = tree.price(site, kbps, bound - rest);
         // A search that stopped short has no route, so rounding must not bring its price under the bound.
-        return distance >= limit ? Math.max(bound, price + kbps * distance) : price + kbps * distance;
+        return route >= bound - rest && rest + route < bound ? bound : rest + route;
     }
 }

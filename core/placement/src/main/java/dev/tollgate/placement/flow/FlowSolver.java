@@ -33,9 +33,9 @@ final class FlowSolver {
         this.basis = basis;
     }
 
-    /** Places the tasks one by one, and then improves the flow. Null if some task has no site that it can get to. */
+    /** Places the tasks one by one. Null if some task has no site that it can get to. */
     @Nullable
-    Flow first(int @Nullable [] preferred) {
+    Flow guess(int @Nullable [] preferred) {
         Column[] start = new Column[demand.commodities.length];
         int[] sites = new int[demand.wholeTasks];
         for (int index = 0; index < demand.tasks.length; index++) {
@@ -51,11 +51,21 @@ final class FlowSolver {
             }
             for (Commodity member : task.members()) {
                 start[member.input()] = router.column(demand, member, site);
+                start[member.input()].share = 1;
                 columns.add(start[member.input()]);
                 market.load(start[member.input()]);
             }
         }
-        return improve(start, sites);
+        return flow(sites, market.totalCost());
+    }
+
+    /** While no price has moved, each task has had its cheapest place, but for what it passed over to find room. */
+    boolean isGoodEnough(Flow guess) {
+        return guess.fits() && !market.pricesHaveMoved() && router.passedOver() <= GAP * guess.cost();
+    }
+
+    Flow improved(Flow guess) {
+        return improve(largestColumns(guess), guess.sites());
     }
 
     /** The cheapest flow with other sites for the whole tasks. Null if one of them cannot get to its site. */
@@ -126,7 +136,11 @@ final class FlowSolver {
             converged = basis.optimize(columns);
             cost = market.totalCost();
         } while (converged && addCheaperColumns(sites) > GAP * cost && basis.canImprove(columns));
-        List<Flow.Part> parts = new ArrayList<>(start.length + 2);
+        return flow(sites, cost);
+    }
+
+    private Flow flow(int[] sites, double cost) {
+        List<Flow.Part> parts = new ArrayList<>(columns.size());
         for (Column column : columns) {
             if (column.share > TRACE) {
                 parts.add(new Flow.Part(column, column.share));

@@ -1,5 +1,6 @@
 package dev.tollgate.placement.flow;
 
+import dev.tollgate.model.Amounts;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
 import java.util.Arrays;
@@ -76,9 +77,8 @@ final class FlowTotals {
         return amounts[resource];
     }
 
-    /** The amount, rounded up. The last digits of a product of decimals do not count. */
     long whole(int resource) {
-        return (long) Math.ceil(amounts[resource] * (1 - 1e-14));
+        return Amounts.roundedUp(amounts[resource]);
     }
 
     double usd() {

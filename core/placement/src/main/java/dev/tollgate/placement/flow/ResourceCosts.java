@@ -3,8 +3,6 @@ package dev.tollgate.placement.flow;
 import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The prices and loads of one search. A resource is looked up only when the search first comes to it. */
 final class ResourceCosts {
@@ -13,10 +11,13 @@ final class ResourceCosts {
 
     private final FlowNetwork network;
     private final Curve[] curves;
-    private final long[] openedIn;
+    /** By site. */
     private final long[] checkedIn;
-    private final boolean[] reachable;
-    private final List<Curve> loaded = new ArrayList<>();
+
+    private final boolean[] up;
+    private final Curve[] loaded;
+    private int loadedCount;
+    private boolean pricesHaveMoved;
     private long search;
     private long routeVersion;
 
@@ -26,6 +27,8 @@ final class ResourceCosts {
     private double totalMillicores;
     private double billPerKbps;
     private double budgetPerKbps;
+    private double hopPrice;
+    private double negligible;
     private double penalty;
     private double dearestCost;
 
@@ -36,9 +39,9 @@ final class ResourceCosts {
         for (int resource = 0; resource < curves.length; resource++) {
             curves[resource] = new Curve(this, resource, resource == network.budget || network.isLink(resource));
         }
-        openedIn = new long[curves.length];
-        checkedIn = new long[curves.length];
-        reachable = new boolean[curves.length];
+        checkedIn = new long[network.sites];
+        up = new boolean[network.sites];
+        loaded = new Curve[curves.length];
     }
 
     /** Starts a search in which each unit of overflow costs the penalty. */
@@ -51,44 +54,42 @@ final class ResourceCosts {
         billPerKbps = costs.usdWeight() * demand.gbPerKbps;
         budgetPerKbps = demand.budgetPartsPerUsd * demand.gbPerKbps;
         dearestCost = 0;
-        loaded.clear();
+        hopPrice = COST_OF_A_HOP / Math.max(totalKbps, 1);
+        negligible = costs.negligible();
+        loadedCount = 0;
+        pricesHaveMoved = false;
         search++;
         routeVersion++;
-        openedIn[network.budget] = search;
+        curves[network.budget].openedIn = search;
         curves[network.budget].open(demand.budgetParts, 0, 0, 0, 0);
     }
 
     Curve curve(int resource) {
         Curve curve = curves[resource];
-        if (openedIn[resource] != search) {
+        if (curve.openedIn != search) {
             openCurve(curve);
         }
         return curve;
     }
 
     /** The price of one more kbit/s, with what it takes of the budget. */
-    double linkPrice(int link) {
-        double price = curve(link).price;
+    double linkPrice(Curve link) {
         return budgetPerKbps == 0
-                ? price
-                : price + curves[network.budget].price * budgetPerKbps * network.usdPerGb[link];
+                ? link.price
+                : link.price + curves[network.budget].price * budgetPerKbps * network.usdPerGb[link.resource];
     }
 
-    /** What a link costs at least, which is known without looking up its price. */
-    double leastLinkPrice(int link) {
-        return billPerKbps * network.usdPerGb[link];
-    }
-
-    boolean isReachable(int resource) {
-        if (checkedIn[resource] != search) {
-            checkedIn[resource] = search;
-            reachable[resource] = room.reachable(resource);
-        }
-        return reachable[resource];
+    /** What one kbit/s costs at least, on a route with that bill. */
+    double billOf(double usdPerGb) {
+        return billPerKbps * usdPerGb;
     }
 
     boolean isUp(int site) {
-        return isReachable(network.compute[site]);
+        if (checkedIn[site] != search) {
+            checkedIn[site] = search;
+            up[site] = room.reachable(network.compute[site]);
+        }
+        return up[site];
     }
 
     boolean takesWork(int site) {
@@ -101,16 +102,22 @@ final class ResourceCosts {
     }
 
     void setPrice(Curve curve, double price) {
-        if (curve.affectsRoutes && curve.price != price) {
-            routeVersion++;
+        if (curve.price != price) {
+            routeVersion += curve.affectsRoutes ? 1 : 0;
+            pricesHaveMoved = true;
+            curve.price = price;
         }
-        curve.price = price;
+    }
+
+    /** Whether any has changed since the search began. */
+    boolean pricesHaveMoved() {
+        return pricesHaveMoved;
     }
 
     void noteLoaded(Curve curve) {
         if (!curve.loaded) {
             curve.loaded = true;
-            loaded.add(curve);
+            loaded[loadedCount++] = curve;
         }
     }
 
@@ -128,11 +135,12 @@ final class ResourceCosts {
     }
 
     void unloadAll() {
-        for (Curve curve : loaded) {
+        for (int index = 0; index < loadedCount; index++) {
+            Curve curve = loaded[index];
             setPrice(curve, curve.slope(0));
             curve.unload();
         }
-        loaded.clear();
+        loadedCount = 0;
     }
 
     double priceOf(Column column) {
@@ -146,14 +154,16 @@ final class ResourceCosts {
     /** The cost of the present loads, with the penalty for what overflows. */
     double totalCost() {
         double cost = 0;
-        for (Curve curve : loaded) {
+        for (int index = 0; index < loadedCount; index++) {
+            Curve curve = loaded[index];
             cost += curve.costOf(overflows(curve) ? curve.load : Math.min(curve.load, curve.free));
         }
         return cost;
     }
 
     boolean fits() {
-        for (Curve curve : loaded) {
+        for (int index = 0; index < loadedCount; index++) {
+            Curve curve = loaded[index];
             if (overflows(curve)) {
                 return false;
             }
@@ -163,6 +173,10 @@ final class ResourceCosts {
 
     Costs costs() {
         return costs;
+    }
+
+    double negligible() {
+        return negligible;
     }
 
     double penalty() {
@@ -185,14 +199,15 @@ final class ResourceCosts {
 
     private void openCurve(Curve curve) {
         int resource = curve.resource;
-        openedIn[resource] = search;
-        long capacity = room.capacity(resource);
-        long headroom = capacity - room.used(resource);
+        curve.openedIn = search;
+        double free = (double) room.free(resource);
+        double capacity = costs instanceof Bill ? 0 : (double) room.capacity(resource);
+        double headroom = capacity == 0 ? 0 : capacity - (double) room.used(resource);
         if (curve.affectsRoutes) {
-            double flatPrice = billPerKbps * network.usdPerGb[resource] + COST_OF_A_HOP / Math.max(totalKbps, 1);
-            curve.open((double) room.free(resource), (double) capacity, (double) headroom, totalKbps, flatPrice);
+            curve.reachable = room.reachable(resource) && isUp(network.from[resource]) && isUp(network.to[resource]);
+            curve.open(free, capacity, headroom, totalKbps, billOf(network.usdPerGb[resource]) + hopPrice);
         } else {
-            curve.open((double) room.free(resource), (double) capacity, (double) headroom, totalMillicores, 0);
+            curve.open(free, capacity, headroom, totalMillicores, 0);
         }
     }
 }

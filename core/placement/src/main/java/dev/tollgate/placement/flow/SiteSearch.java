@@ -14,6 +14,9 @@ final class SiteSearch {
     /** An overflow below this, in millicores or kbit/s, proves nothing. */
     private static final double LEAST_OVERFLOW = 0.1;
 
+    /** A flow that fits costs less than this many of the dearest resource. */
+    private static final double DEAREST_RESOURCES = 100;
+
     private static final long STEPS_FOR_ONE_CHOICE = 50_000;
 
     private final FlowDemand demand;
@@ -23,27 +26,24 @@ final class SiteSearch {
     private final Effort effort;
     private final FlowSolver solver;
     private final CapacityCuts cuts;
-    /** Whether every choice tried so far is proved to overflow. */
-    private boolean triedOnesOverflow = true;
+    /** The least that any choice tried so far is proved to cost, or 0 if one of them fits. */
+    private double leastOfTried = Double.POSITIVE_INFINITY;
 
     private boolean impossible;
 
-    SiteSearch(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis, Effort effort) {
+    SiteSearch(
+            FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis, Effort effort, FlowSolver solver) {
         this.demand = demand;
         this.market = market;
         this.router = router;
         this.basis = basis;
         this.effort = effort;
-        solver = new FlowSolver(demand, market, router, basis);
+        this.solver = solver;
         cuts = new CapacityCuts(demand.wholeTasks, effort);
     }
 
-    /** @param firstSites by task, where to start from, or null to let the prices say */
-    SolverOutcome run(int @Nullable [] firstSites) {
-        Flow best = solver.first(firstSites);
-        if (best == null) {
-            return new SolverOutcome(null, true);
-        }
+    /** @param best the solver's last flow */
+    SolverOutcome run(Flow best) {
         if (best.fits() && demand.wholeTasks == 0) {
             return new SolverOutcome(best, false);
         }
@@ -82,7 +82,7 @@ final class SiteSearch {
         }
         cuts.add(base, prices);
         cuts.exclude(flow.sites());
-        triedOnesOverflow &= !flow.fits() && cuts.bound(flow.sites()) >= leastCostOfOverflow();
+        leastOfTried = Math.min(leastOfTried, flow.fits() ? 0 : cuts.bound(flow.sites()));
     }
 
     private int @Nullable [] cheaperChoice(Flow best) {
@@ -101,11 +101,14 @@ final class SiteSearch {
         if (sites == null && !cuts.wasExhaustive()) {
             return cuts.mostPromising(best.sites(), 1, best.cost(), STEPS_FOR_ONE_CHOICE);
         }
-        impossible = sites == null && triedOnesOverflow;
+        impossible = sites == null && leastOfTried >= leastCostOfOverflow();
         return sites;
     }
 
+    /** No flow that fits costs this much. */
     private double leastCostOfOverflow() {
-        return market.penalty() * (LEAST_OVERFLOW + 1e-7 * (demand.totalKbps + demand.totalMillicores));
+        return Math.max(
+                market.penalty() * (LEAST_OVERFLOW + 1e-7 * (demand.totalKbps + demand.totalMillicores)),
+                DEAREST_RESOURCES * market.dearestCost());
     }
 }

@@ -28,7 +28,7 @@ final class Solver {
         double gb = demand.totalKbps * demand.gbPerKbps;
         double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
         SolverOutcome outcome = search(demand, room, costs, expected, null);
-        if (outcome.fitting() == null && market.dearestCost() > 10 * expected) {
+        if (outcome.fitting() == null && !outcome.impossible() && market.dearestCost() > 10 * expected) {
             // Prices were so high that an overflow may have looked like a bargain.
             return search(demand, room, costs, market.dearestCost(), null);
         }
@@ -50,6 +50,14 @@ final class Solver {
         effort.allow(STEPS);
         market.open(demand, room, costs, PENALTY_FACTOR * expectedCost);
         router.open(demand);
-        return new SiteSearch(demand, market, router, basis, effort).run(firstSites);
+        FlowSolver flows = new FlowSolver(demand, market, router, basis);
+        Flow guess = flows.guess(firstSites);
+        if (guess == null || flows.isGoodEnough(guess)) {
+            return new SolverOutcome(guess, guess == null);
+        }
+        if (!guess.fits() && !FreeCapacities.isEmpty(room) && Shortage.isProved(network, demand, room)) {
+            return new SolverOutcome(guess, true);
+        }
+        return new SiteSearch(demand, market, router, basis, effort, flows).run(flows.improved(guess));
     }
 }

@@ -15,8 +15,11 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.placement.AvailableCapacity;
+import dev.tollgate.placement.Costs;
 import dev.tollgate.placement.FixedCurve;
 import dev.tollgate.placement.Planner;
+import dev.tollgate.placement.Tariff;
 import dev.tollgate.placement.Verdict;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +169,15 @@ class FlowPlannerTest {
     }
 
     @Test
+    void leavesTheRouteWithTheLowestBillOnlyForAPriceThatIsNotNegligible() {
+        Query query = query(new Input("", List.of("a"), 5, 10, 1, true, null, List.of("a")));
+        planner = new FlowPlanner(estate, new Toll(estate.resourceIndex("a>b"), 0.6));
+        assertThat(placed(query).parts().get(0).resultRoute()).containsExactly("a", "b", "d");
+        planner = new FlowPlanner(estate, new Toll(estate.resourceIndex("a>b"), 0.4));
+        assertThat(placed(query).parts().get(0).resultRoute()).containsExactly("a", "c", "d");
+    }
+
+    @Test
     void theLocalPlannerMovesOnlyJoins() {
         planner = FlowPlanner.local(estate, Bill.UNWEIGHTED);
         room.fill(1, "a", "d");
@@ -173,6 +185,29 @@ class FlowPlannerTest {
         assertThat(placed(query(whole("a", 1, 10, "j"), whole("d", 2, 10, "j"))).parts())
                 .extracting(Part::site)
                 .containsExactly("b", "b");
+    }
+
+    /** Sending 1 GB over the link costs 0.5, and all else only its bill. */
+    private record Toll(int link, double negligible) implements Costs, Tariff {
+        @Override
+        public double cost(int resource, double amount) {
+            return resource == link ? 0.5 * amount / 100_000 : 0;
+        }
+
+        @Override
+        public double usdWeight() {
+            return 1;
+        }
+
+        @Override
+        public Costs present(Query query, AvailableCapacity room) {
+            return this;
+        }
+
+        @Override
+        public Costs idle(Query query, AvailableCapacity room) {
+            return this;
+        }
     }
 
     private Placement placed(Query query) {

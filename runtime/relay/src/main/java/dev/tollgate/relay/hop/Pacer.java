@@ -1,6 +1,6 @@
 package dev.tollgate.relay.hop;
 
-/** A token bucket that holds one flow to its rate on one link. It reads no clock. */
+/** A token bucket that holds one of a worker's flows to its rate on one link. It reads no clock. */
 final class Pacer {
     /** So that a small read is not spread over the whole of its query's time. */
     static final int LEAST_BURST_BYTES = 64 << 10;
@@ -28,10 +28,5 @@ final class Pacer {
     synchronized double take(int bytes, double nowS) {
         paidUntilS = Math.max(paidUntilS, nowS - burstS) + bytes / bytesPerS;
         return Math.max(0, paidUntilS - nowS);
-    }
-
-    /** Whether a new one would do the same. */
-    synchronized boolean isFull(double nowS) {
-        return paidUntilS <= nowS - burstS;
     }
 }

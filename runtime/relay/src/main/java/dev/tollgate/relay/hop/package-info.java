@@ -1,2 +1,2 @@
-/** The data path: a read travels back along its route, a link at a time, and each site paces what it sends. */
+/** The data path: a read travels back along its route, a link at a time, and each site decides when its bytes leave. */
 package dev.tollgate.relay.hop;

@@ -5,6 +5,7 @@ import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.requests.MemoryBudget;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
@@ -22,11 +23,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,14 @@ public final class Activity implements History {
      *
      * @param seq that of its admission, or a lower number if an earlier release admitted it
      * @param pooled whether it counts under {@link ActivityView#OTHER_TENANTS}
+     * @param bytes what its lease takes of the heap, which earlier releases did not store
      */
-    record Running(String id, long seq, long timeMs, String tenant, boolean pooled, long millicores, long kbps) {
+    record Running(
+            String id, long seq, long timeMs, String tenant, boolean pooled, long millicores, long kbps, int bytes) {
+        Running {
+            bytes = bytes == 0 ? MemoryBudget.ORDINARY_BYTES : bytes;
+        }
+
         @Nullable
         Instant time() {
             return timeMs == UNKNOWN_TIME ? null : Instant.ofEpochMilli(timeMs);
@@ -66,7 +73,8 @@ public final class Activity implements History {
             Incidents.Stored incidents) {}
 
     private final History history;
-    private final Map<String, Running> running = new LinkedHashMap<>();
+    private final RunningOrder running = new RunningOrder();
+    private final LeaseBytes leaseBytes = new LeaseBytes();
     private final Map<String, TenantDay> tenants = new HashMap<>();
     private final Incidents incidents;
     private Set<String> listedTenants;
@@ -126,6 +134,7 @@ public final class Activity implements History {
         } else if (event instanceof Event.Release release) {
             Running query = running.remove(release.id());
             if (query != null) {
+                leaseBytes.add(query.tenant, -query.bytes);
                 TenantDay day = dayOf(query);
                 day.accrue(nowMs);
                 day.hold(-1, -query.millicores, -query.kbps);
@@ -158,26 +167,26 @@ public final class Activity implements History {
         heldLeases = !running.isEmpty();
     }
 
+    public LeaseBytes leaseBytes() {
+        return leaseBytes;
+    }
+
     public synchronized Stored stored() {
         return new Stored(
                 lastSeq,
                 sinceMs,
                 lastBatchMs,
-                List.copyOf(running.values()),
+                running.after(Long.MIN_VALUE).toList(),
                 tenants.values().stream().map(TenantDay::stored).toList(),
                 incidents.stored());
     }
 
     /** This cell's part of the day that begins at {@code from}, for one tenant or for all. */
     public ActivityView view(Instant from, @Nullable String tenant) {
-        List<TenantDay> days = new ArrayList<>();
         List<ActivityView.Incident> known;
         long nowMs;
         long recordedSinceMs;
         synchronized (this) {
-            tenants.values().stream()
-                    .filter(day -> tenant == null || day.tenant.equals(tenant))
-                    .forEach(day -> days.add(day.copy()));
             known = incidents.since(from);
             nowMs = lastBatchMs;
             recordedSinceMs = sinceMs;
@@ -185,7 +194,8 @@ public final class Activity implements History {
         long[] admitted = new long[SLOTS];
         long[] refused = new long[SLOTS];
         List<ActivityView.TenantUse> uses = new ArrayList<>();
-        for (TenantDay day : days) {
+        for (TenantDay live : days(name -> tenant == null || name.equals(tenant))) {
+            TenantDay day = copy(live);
             day.accrue(nowMs);
             uses.add(day.view(from.toEpochMilli() / SLOT_MS, nowMs, admitted, refused));
         }
@@ -193,30 +203,19 @@ public final class Activity implements History {
                 from, SLOT_MS / 1000, Instant.ofEpochMilli(recordedSinceMs), admitted, refused, uses, known, List.of());
     }
 
-    /** The oldest running queries after that seq which may match. */
-    synchronized List<Running> runningAfter(long seq, QueryFilter filter, int most) {
-        List<Running> found = new ArrayList<>();
-        for (Running query : running.values()) {
-            if (query.seq > seq && filter.mayMatch(query.id, query.tenant, query.time())) {
-                found.add(query);
-                if (found.size() == most) {
-                    break;
-                }
-            }
-        }
-        return found;
+    /** Those that were admitted after that seq, the oldest first. */
+    Iterable<Running> runningAfter(long seq) {
+        return () -> running.after(seq).iterator();
     }
 
     /** The stretches of the history that hold all the refusals which may match, the latest first. They may overlap. */
-    synchronized List<Span> refusalSpans(QueryFilter filter) {
+    List<Span> refusalSpans(QueryFilter filter) {
         long firstSlot = filter.from() == null ? Long.MIN_VALUE : filter.from().toEpochMilli() / SLOT_MS;
         long lastSlot = filter.to() == null ? Long.MAX_VALUE : filter.to().toEpochMilli() / SLOT_MS;
         Map<Long, Span> bySlot = new TreeMap<>();
-        for (TenantDay day : tenants.values()) {
-            if (filter.tenant() != null && !day.tenant.equals(filter.tenant()) && !day.tenant.equals(OTHER_TENANTS)) {
-                continue;
-            }
-            for (TenantDay.Slot slot : day.slots()) {
+        for (TenantDay live :
+                days(name -> filter.tenant() == null || name.equals(filter.tenant()) || name.equals(OTHER_TENANTS))) {
+            for (TenantDay.Slot slot : copy(live).slots()) {
                 if (slot.number < firstSlot || slot.number > lastSlot) {
                     continue;
                 }
@@ -236,12 +235,21 @@ public final class Activity implements History {
                 .toList();
     }
 
+    private synchronized List<TenantDay> days(Predicate<String> wanted) {
+        return tenants.values().stream().filter(day -> wanted.test(day.tenant)).toList();
+    }
+
+    /** One tenant at a time, so that the lock is never held for long. */
+    private synchronized TenantDay copy(TenantDay day) {
+        return day.copy();
+    }
+
     /** The record begins with the first time that the log tells. */
     private void moveTo(long nowMs) {
         if (sinceMs == UNKNOWN_TIME) {
             sinceMs = nowMs;
             tenants.replaceAll((tenant, day) -> new TenantDay(new TenantDay.Stored(tenant, nowMs, List.of())));
-            running.values().forEach(query -> dayOf(query).hold(1, query.millicores, query.kbps));
+            running.after(Long.MIN_VALUE).forEach(query -> dayOf(query).hold(1, query.millicores, query.kbps));
         }
     }
 
@@ -254,11 +262,13 @@ public final class Activity implements History {
                 query.tenant(),
                 !hasRoomFor(query.tenant()),
                 sum(reserved.millicores()),
-                sum(reserved.kbps()));
+                sum(reserved.kbps()),
+                (int) MemoryBudget.leaseBytes(query, admission.placement()));
     }
 
     private void hold(Running query) {
-        running.put(query.id, query);
+        running.add(query);
+        leaseBytes.add(query.tenant, query.bytes);
         dayOf(query).hold(1, query.millicores, query.kbps);
     }
 

@@ -2,9 +2,10 @@ package dev.tollgate.replica.activity;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.waiting.WaitingQuery;
+import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryList;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ public final class QueryLister {
     private static final int MOST_EVENTS = 100_000;
     private static final int EVENTS_AT_ONCE = 1000;
 
-    /** The cell's history. */
+    /** The cell's history. A page may be shorter than its limit, but is empty only at the end. */
     public interface Events {
         List<Event> read(long after, int limit);
     }
@@ -27,12 +28,14 @@ public final class QueryLister {
 
     /** The oldest first. A position is the seq of the admission. */
     public static Answer.Listed running(Activity activity, Request.ListQueries request) {
-        int most = request.filter().site() == null ? request.limit() + 1 : MOST_LOOKUPS;
         long position = request.after() == null ? Long.MIN_VALUE : request.after();
-        List<Activity.Running> candidates = activity.runningAfter(position, request.filter(), most);
         List<Answer.Listed.Item> items = new ArrayList<>();
-        for (Activity.Running candidate : candidates) {
-            if (items.size() == request.limit()) {
+        int lookups = 0;
+        for (Activity.Running candidate : activity.runningAfter(position)) {
+            if (!request.filter().mayMatch(candidate.id(), candidate.tenant(), candidate.time())) {
+                continue;
+            }
+            if (items.size() == request.limit() || lookups++ == MOST_LOOKUPS) {
                 return new Answer.Listed(items, position);
             }
             position = candidate.seq();
@@ -44,7 +47,7 @@ public final class QueryLister {
                         position, QueryList.Row.of(decided.query(), decided.decision(), candidate.time())));
             }
         }
-        return new Answer.Listed(items, candidates.size() == most ? position : null);
+        return new Answer.Listed(items, null);
     }
 
     /** The oldest first. A position is a place in the line, so pages may overlap or skip as the line moves. */
@@ -69,7 +72,7 @@ public final class QueryLister {
     public static Answer.Listed refused(Activity activity, Events history, Request.ListQueries request) {
         List<Answer.Listed.Item> items = new ArrayList<>();
         long position = request.after() == null ? Long.MAX_VALUE : request.after();
-        int read = 0;
+        long read = 0;
         for (Activity.Span span : activity.refusalSpans(request.filter())) {
             while (position > span.firstSeq()) {
                 if (items.size() == request.limit() || read >= MOST_EVENTS) {
@@ -77,20 +80,33 @@ public final class QueryLister {
                 }
                 long last = Math.min(position - 1, span.lastSeq());
                 long first = Math.max(span.firstSeq(), last - EVENTS_AT_ONCE + 1);
-                List<Event> page = history.read(first - 1, (int) (last - first + 1));
-                read += page.size();
+                List<Answer.Listed.Item> found = refusedAmong(history, first, last, request.filter());
+                read += last - first + 1;
                 position = first;
-                for (int index = page.size() - 1; index >= 0 && items.size() < request.limit(); index--) {
-                    if (page.get(index) instanceof Event.Reject reject
-                            && reject.query() != null
-                            && request.filter().matches(reject.query(), reject.decision(), reject.time())) {
-                        items.add(new Answer.Listed.Item(
-                                reject.seq(), QueryList.Row.of(reject.query(), reject.decision(), reject.time())));
-                        position = items.size() == request.limit() ? reject.seq() : first;
-                    }
+                for (int index = found.size() - 1; index >= 0 && items.size() < request.limit(); index--) {
+                    items.add(found.get(index));
+                    position =
+                            items.size() == request.limit() ? found.get(index).position() : first;
                 }
             }
         }
         return new Answer.Listed(items, null);
+    }
+
+    private static List<Answer.Listed.Item> refusedAmong(Events history, long first, long last, QueryFilter filter) {
+        List<Answer.Listed.Item> found = new ArrayList<>();
+        for (long after = first - 1; after < last; ) {
+            List<Event> page = history.read(after, (int) (last - after));
+            for (Event event : page) {
+                if (event instanceof Event.Reject reject
+                        && reject.query() != null
+                        && filter.matches(reject.query(), reject.decision(), reject.time())) {
+                    found.add(new Answer.Listed.Item(
+                            reject.seq(), QueryList.Row.of(reject.query(), reject.decision(), reject.time())));
+                }
+            }
+            after = page.isEmpty() ? last : after + page.size();
+        }
+        return found;
     }
 }

@@ -1,13 +1,16 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.ALREADY_INSTALLED;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.IN_PROGRESS;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.NOT_LEADER;
 
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -15,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +69,9 @@ final class CheckpointKeeper implements AutoCloseable {
         long first = notice.getNotification().getFirstAvailableTermIndex().getIndex();
         if (first == 0) {
             // There is nothing to copy, or the leader is of a release that pushes its files. Ratis says which.
-            return server.installSnapshot(notice);
+            // It would also take the sender's voters, even a deposed leader's, in place of those in its log.
+            return server.installSnapshot(
+                    notice.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
         }
         // In this order, so that what is committed is in the log of that term's leader.
         long committed = committedIndex();
@@ -80,7 +86,12 @@ final class CheckpointKeeper implements AutoCloseable {
         synchronized (this) {
             Checkpoint whole = copied;
             if (whole != null && whole.position().index() >= neededIndex()) {
-                return install(notice, whole, server);
+                try {
+                    return log.installing(() -> install(notice, whole, server));
+                } finally {
+                    leadersFirstIndex = 0;
+                    copied = null;
+                }
             }
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NOTICE_PAUSE_MS));
@@ -89,19 +100,30 @@ final class CheckpointKeeper implements AutoCloseable {
 
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto notice, Checkpoint whole, RaftServer server)
             throws IOException {
-        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder();
+        Position position = whole.position();
+        if (position.equals(log.at(position.index()))) {
+            // The log has that entry, so it is right up to there. What follows may have been acknowledged.
+            return reply(notice, notice.getLeaderTerm(), ALREADY_INSTALLED, position.index());
+        }
+        Checkpoint complete = whole.voters() != null
+                ? whole
+                : whole.with(leadersVoters(notice).noLaterThan(position));
+        // The notice has the leader's latest voters, which Ratis forgets again as it appends the entries before them.
+        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder()
+                .setLastRaftConfigurationLogEntryProto(StoredVoters.entry(requireNonNull(complete.voters())));
         // Ratis declines unless the notice names an entry beyond the one after its own checkpoint.
-        reaching.getNotificationBuilder()
-                .getFirstAvailableTermIndexBuilder()
-                .setIndex(whole.position().index() + 1);
-        machine.offer(whole);
+        reaching.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setIndex(position.index() + 1);
+        machine.offer(complete);
         try {
             return server.installSnapshot(reaching.build());
         } finally {
             machine.offer(null);
-            leadersFirstIndex = 0;
-            copied = null;
         }
+    }
+
+    private static Voters leadersVoters(InstallSnapshotRequestProto notice) {
+        LogEntryProto entry = notice.getLastRaftConfigurationLogEntryProto();
+        return StoredVoters.of(entry.getIndex(), entry.getConfigurationEntry());
     }
 
     private static InstallSnapshotReplyProto reply(

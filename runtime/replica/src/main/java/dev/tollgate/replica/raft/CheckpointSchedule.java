@@ -13,10 +13,14 @@ final class CheckpointSchedule {
     /** With very many live leases the ledger is large, and saving it must stay a small part of the work. */
     private static final int LOG_BYTES_PER_LEDGER_BYTE = 16;
 
+    /** Bounds what a restart replays, however quickly the log grows. */
+    private static final int MOST_OVERDUE = 4;
+
     private final RaftTuning tuning;
     private final Deque<Long> savedIndexes = new ArrayDeque<>();
     private long unsavedBytes;
     private long ledgerBytes;
+    private long earliestMs = Long.MIN_VALUE;
     private boolean saving;
     private boolean wanted;
     private boolean savingWanted;
@@ -26,13 +30,15 @@ final class CheckpointSchedule {
     }
 
     /** True if the caller should begin a checkpoint now. */
-    synchronized boolean applied(int entryBytes) {
+    synchronized boolean applied(int entryBytes, long nowMs) {
         unsavedBytes += entryBytes + ENTRY_OVERHEAD_BYTES;
-        long enoughBytes = wanted ? 0 : Math.max(tuning.checkpointBytes(), LOG_BYTES_PER_LEDGER_BYTE * ledgerBytes);
+        long usualBytes = tuning.checkpointBytes() * (nowMs < earliestMs ? MOST_OVERDUE : 1);
+        long enoughBytes = wanted ? 0 : Math.max(usualBytes, LOG_BYTES_PER_LEDGER_BYTE * ledgerBytes);
         if (saving || unsavedBytes < enoughBytes) {
             return false;
         }
         unsavedBytes = 0;
+        earliestMs = nowMs + tuning.checkpointGap().toMillis();
         saving = true;
         savingWanted = wanted;
         wanted = false;

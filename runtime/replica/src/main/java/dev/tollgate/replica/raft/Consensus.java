@@ -12,6 +12,7 @@ import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.EncodedBatch;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
@@ -50,7 +51,7 @@ public final class Consensus implements AutoCloseable {
 
     /** Called from any thread. No call may block. */
     public interface Listener {
-        /** In the order of the log, whoever proposed it. */
+        /** In the order of the log, for each batch of the last term in which this replica proposed any. */
         void applied(Applied applied);
 
         /** A batch of that epoch may not have been applied. */
@@ -76,7 +77,7 @@ public final class Consensus implements AutoCloseable {
     private final Participant participant;
     private final ClientId proposerId = ClientId.randomId();
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
-    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(3, Threads.named("raft-watcher"));
+    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(4, Threads.named("raft-watcher"));
     private final @Nullable Tls tls;
     private final ReplicaAddresses addresses;
     private final LedgerMachine machine;
@@ -139,6 +140,7 @@ public final class Consensus implements AutoCloseable {
         watcher.execute(() -> repeat(participant::maintain));
         watcher.execute(() -> repeat(participant::watchLeader));
         watcher.execute(() -> repeat(checkQuorum::step));
+        watcher.execute(() -> repeat(participant.checkup::watchDisk));
     }
 
     private void repeat(Chore chore) {
@@ -167,7 +169,9 @@ public final class Consensus implements AutoCloseable {
     /** Only the last reply matters: if a piece fails, so do all after it. */
     private CompletableFuture<RaftClientReply> submitPieces(Batch batch) {
         List<CompletableFuture<RaftClientReply>> replies =
-                Proposal.of(batch).stream().map(this::submit).toList();
+                Proposal.of(EncodedBatch.of(batch, machine.featureLevel())).stream()
+                        .map(this::submit)
+                        .toList();
         return replies.get(replies.size() - 1);
     }
 
@@ -230,6 +234,11 @@ public final class Consensus implements AutoCloseable {
     /** Whether a stored file is damaged, and not yet replaced. */
     public boolean isDamaged() {
         return keeper.isDamaged();
+    }
+
+    /** Whether its disk or its share of the processor is far slower than the rest of the cell's. */
+    public boolean isSlow() {
+        return participant.checkup.isSlow();
     }
 
     public Activity activity() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,16 +47,18 @@ final class ElectionTimer {
     private final RestartRule rule;
     private final LeaderContact contact;
     private final StatusPoller poller;
+    private final BooleanSupplier unfit;
     private long steppedNanos = System.nanoTime();
     private long unableNanos = steppedNanos;
     private volatile long dueTerm;
     private volatile long allowedTerm;
 
-    ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller) {
+    ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller, BooleanSupplier unfit) {
         this.log = log;
         this.rule = rule;
         this.contact = contact;
         this.poller = poller;
+        this.unfit = unfit;
     }
 
     /** Ratis's own timer starts the elections that {@link LocalLog#standNow} cannot, and asks here first. */
@@ -209,13 +212,19 @@ final class ElectionTimer {
         long turnMs = contact.hasHadLeader() || members.self().equals(members.preferred()) ? 0 : HEAD_START_MS;
         for (String other : members.others()) {
             Poll poll = polls.get(other);
-            if (members.outranks(other, members.self())
-                    && !other.equals(sign.leader())
-                    && mightWin(other, members, polls, sign)) {
+            if (goesFirst(other, members) && !other.equals(sign.leader()) && mightWin(other, members, polls, sign)) {
                 turnMs += TURN_MS + (poll == null ? 0 : millis(poll.answeredNanos() - poll.askedNanos()));
             }
         }
         return turnMs;
+    }
+
+    /** A slow replica may not have answered since the leader was lost, so an older answer counts too. */
+    private boolean goesFirst(String rival, Members members) {
+        Poll poll = poller.latest(rival);
+        boolean rivalUnfit =
+                poll != null && poll.status() != null && poll.status().unfit();
+        return rivalUnfit == unfit.getAsBoolean() ? members.outranks(rival, members.self()) : !rivalUnfit;
     }
 
     private boolean mightWin(String rival, Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTransfer.class);
-    private static final long TIMEOUT_MS = 1500;
+    static final long TIMEOUT_MS = 1500;
 
     /** A preferred replica whose poll takes longer is not keeping up. */
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -59,6 +59,9 @@ final class LeaderTransfer {
     private boolean keepsUp(PeerStatus status) {
         boolean sameProcess = status.incarnation() == incarnation;
         incarnation = status.incarnation();
-        return sameProcess && status.current() && status.last().index() >= committedWhenAsked;
+        return sameProcess
+                && status.current()
+                && !status.unfit()
+                && status.last().index() >= committedWhenAsked;
     }
 }

@@ -1,6 +1,5 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
@@ -10,14 +9,18 @@ import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.EncodedBatch;
 import dev.tollgate.replica.store.LogFolderSync;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Voters;
+import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -48,7 +51,12 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile boolean paused;
     private volatile long holdLogUntilNanos = System.nanoTime();
     private volatile @Nullable Checkpoint offered;
+    private volatile long ownTerm = Consensus.NOT_LEADING;
+    private volatile int featureLevel;
     private @Nullable Proposal appended;
+
+    /** As of the last applied entry. Null from an earlier release's checkpoint until the log next names them. */
+    private @Nullable Voters voters;
 
     /** All that is replaced when a checkpoint is loaded. */
     private record State(
@@ -73,12 +81,15 @@ final class LedgerMachine extends BaseStateMachine {
         this.log = log;
         this.listener = listener;
         logFolder = new LogFolderSync(data);
+        StoredVoters.restore(data, checkpoints.latest());
         state = load();
     }
 
     private State load() throws IOException {
         Checkpoint latest = checkpoints.latest();
         Snapshot snapshot = latest == null ? founding : latest.ledger();
+        featureLevel = snapshot.charter().featureLevel();
+        voters = latest == null ? null : latest.voters();
         DiskHistory history = new DiskHistory(data.scratch().resolve("history"), latest, listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (latest != null) {
@@ -97,7 +108,12 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage) throws IOException {
         super.initialize(server, group, raftStorage);
-        StaleLog.dropIfBefore(getLastAppliedTermIndex().getIndex(), raftStorage);
+        StaleLog.dropUnlessItLeadsTo(RaftMessages.position(getLastAppliedTermIndex()), raftStorage);
+    }
+
+    /** As of the last applied entry. */
+    int featureLevel() {
+        return featureLevel;
     }
 
     Activity activity() {
@@ -123,6 +139,7 @@ final class LedgerMachine extends BaseStateMachine {
             throw new StateMachineException("Batch " + batch.seq() + " of epoch " + batch.epoch() + " is stale", false);
         }
         appended = proposal;
+        ownTerm = Epochs.termOf(batch.epoch());
         return transaction;
     }
 
@@ -148,26 +165,40 @@ final class LedgerMachine extends BaseStateMachine {
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             return;
         }
-        Batch batch = transaction.getStateMachineContext() instanceof Proposal own
-                ? own.batch()
-                : Binary.decode(bytes.toByteArray(), Batch.class);
-        Applied applied = now.ledger.apply(batch);
-        now.history.endBatch();
+        EncodedBatch encoded = transaction.getStateMachineContext() instanceof Proposal own
+                ? own.encoded()
+                : EncodedBatch.read(bytes.toByteArray());
+        Batch batch = encoded.batch();
+        boolean answering = Epochs.termOf(batch.epoch()) == ownTerm;
+        Applied applied = answering ? now.ledger.apply(batch) : null;
+        boolean inTurn = answering ? applied != null : now.ledger.follow(batch);
+        now.history.endBatch(encoded, answering);
+        featureLevel = now.ledger.featureLevel();
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        if (applied == null) {
-            listener.lost(batch.epoch());
-        } else {
+        if (inTurn) {
             now.activity.applied(batch);
+        } else {
+            listener.lost(batch.epoch());
+        }
+        if (applied != null) {
             listener.applied(applied);
         }
-        if (now.schedule.applied(bytes.size())) {
+        if (now.schedule.applied(bytes.size(), Monotonic.millis())) {
             Position position = new Position(entry.getTerm(), entry.getIndex());
             Future<?> unused = now.history
-                    .checkpoint(checkpoints, position, now.ledger.snapshot(), now.activity.stored())
+                    .checkpoint(checkpoints, position, now.ledger.snapshot(), now.activity.stored(), voters)
                     .thenAccept(saved -> {
                         storage.saved(saved.position());
                         now.schedule.saved(saved);
                     });
+        }
+    }
+
+    /** Ratis also calls this with the voters in a leader's notice, which are not those of the applied state. */
+    @Override
+    public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto entry) {
+        if (index == getLastAppliedTermIndex().getIndex() + 1) {
+            voters = StoredVoters.of(index, entry);
         }
     }
 
@@ -210,8 +241,9 @@ final class LedgerMachine extends BaseStateMachine {
         }
         try {
             storage.saved(checkpoints.adopt(copied.folder(), copied.position()).position());
+            log.dropAfter(copied.position().index());
             return CompletableFuture.completedFuture(RaftMessages.termIndex(copied.position()));
-        } catch (IOException fault) {
+        } catch (IOException | RuntimeException fault) {
             listener.failed(fault);
             return CompletableFuture.failedFuture(fault);
         }

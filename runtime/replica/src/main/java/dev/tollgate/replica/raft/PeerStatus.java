@@ -2,6 +2,7 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ record PeerStatus(
      *
      * @param voters by its log, with both the old and the new ones while they change
      * @param listed how many replicas its configuration file lists
+     * @param vitals null from earlier releases, which also pass over it
      */
     record Details(
             boolean leads,
@@ -31,7 +33,17 @@ record PeerStatus(
             int listed,
             Readiness readiness,
             Contact contact,
-            Callback callback) {}
+            Callback callback,
+            @Nullable Vitals vitals) {}
+
+    /**
+     * How quick it is.
+     *
+     * @param delayMs what its disk and the wait for a processor have lately added to an entry's time
+     * @param unfit it should lead only if no other can
+     * @param roundTripsMs to the other replicas, by name
+     */
+    record Vitals(long delayMs, boolean unfit, Map<String, Long> roundTripsMs) {}
 
     /**
      * How far the restart rule lets it take part.
@@ -62,6 +74,20 @@ record PeerStatus(
         THE_ASKER,
         ANOTHER_PROCESS,
         NOBODY
+    }
+
+    int voterCount() {
+        return details == null ? 0 : details.voters.size();
+    }
+
+    @Nullable
+    Vitals vitals() {
+        return details == null ? null : details.vitals;
+    }
+
+    boolean unfit() {
+        Vitals vitals = vitals();
+        return vitals != null && vitals.unfit;
     }
 
     boolean leads() {

@@ -91,7 +91,7 @@ final class Recovery {
             data.remove(data.backupMark());
             restored = false;
         }
-        if (founder && !log.last().equals(Position.NONE)) {
+        if (founder && !log.applied().equals(Position.NONE)) {
             data.remove(data.founderMark());
             founder = false;
         }
@@ -117,7 +117,7 @@ final class Recovery {
         LOG.warn("On the operator's order, trusting {} alone. Records held only elsewhere are lost.", heard.keySet());
         Floor floor = highest(heard.values());
         overriddenInTerm = witnesses.termAfterLoss(floor.term());
-        learn(new Floor(overriddenInTerm, floor.position()));
+        learn(new Floor(overriddenInTerm, floor.position(), floor.voters()));
     }
 
     private @Nullable Floor findFloor(Members members, Map<String, PeerStatus> heard) {
@@ -145,7 +145,9 @@ final class Recovery {
         long holders = heard.stream()
                 .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
                 .count();
-        return 2 * holders > members.size() ? new Floor(Math.max(entry.term(), log.term()), entry) : null;
+        return 2 * holders > members.size()
+                ? new Floor(Math.max(entry.term(), log.term()), entry, members.size())
+                : null;
     }
 
     /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */
@@ -247,18 +249,21 @@ final class Recovery {
 
     /** Its own term counts too: it may have voted in it. */
     private Floor highest(Collection<PeerStatus> heard) {
+        PeerStatus furthest = heard.stream()
+                .filter(one -> !one.last().equals(Position.NONE))
+                .max(Comparator.comparing(PeerStatus::last).thenComparing(PeerStatus::voterCount))
+                .orElse(null);
         return new Floor(
                 Math.max(
                         log.term(),
                         heard.stream().mapToLong(PeerStatus::term).max().orElse(0)),
-                heard.stream()
-                        .map(PeerStatus::last)
-                        .max(Comparator.naturalOrder())
-                        .orElse(Position.NONE));
+                furthest == null ? Position.NONE : furthest.last(),
+                furthest == null ? 0 : furthest.voterCount());
     }
 
     private void learn(Floor floor) throws IOException {
         log.saveTerm(floor.term());
+        data.syncLogFolder();
         rule.learn(floor);
         obstacle = "its log has yet to reach " + floor.position();
     }

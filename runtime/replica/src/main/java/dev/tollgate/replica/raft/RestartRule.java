@@ -1,5 +1,7 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.replica.store.Position;
 import java.util.Collections;
 import java.util.List;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledgement that it gave and has forgotten.
  */
 final class RestartRule {
-    record Floor(long term, Position position) {}
+    /** {@code voters} is how many a replica knew whose log ended there. */
+    record Floor(long term, Position position, int voters) {}
 
     private final LocalLog log;
     private final Witnesses witnesses;
@@ -62,8 +65,16 @@ final class RestartRule {
     boolean mayStand(long term) {
         return caughtUp()
                 && term > floorTerm()
+                && knowsItsVoters()
                 && !witnesses.contradicted()
                 && log.last().reaches(witnesses.ahead());
+    }
+
+    /** An earlier release's folder or backup may have missed a growth. Each new term names the voters again. */
+    private boolean knowsItsVoters() {
+        Floor known = requireNonNull(floor);
+        return !log.isInstalling()
+                && (log.voters().size() >= known.voters || log.last().term() > known.position.term());
     }
 
     /** The shortest log that it would vote for, or null if it does not vote yet. */
@@ -72,7 +83,9 @@ final class RestartRule {
         return knowsFloor() ? Collections.max(List.of(log.last(), beyondOwnLog())) : null;
     }
 
+    /** Ratis looks at the checkpoint only once its log is empty. */
     private Position beyondOwnLog() {
-        return Collections.max(List.of(caughtUp() ? Position.NONE : floorPosition(), witnesses.ahead()));
+        return Collections.max(
+                List.of(caughtUp() ? Position.NONE : floorPosition(), log.checkpointed(), witnesses.ahead()));
     }
 }

@@ -57,6 +57,7 @@ final class StatusPoller implements AutoCloseable {
     private final Set<String> underWay = ConcurrentHashMap.newKeySet();
     private final Map<String, Poll> latest = new ConcurrentHashMap<>();
     private final Map<String, Long> reached = new ConcurrentHashMap<>();
+    private final Map<String, Long> roundTripsMs = new ConcurrentHashMap<>();
     private final Line line;
     private volatile long wantedNanos = System.nanoTime();
     private volatile long spellBeganNanos = wantedNanos;
@@ -94,6 +95,11 @@ final class StatusPoller implements AutoCloseable {
         return poll != null && poll.askedAfter(nanos) ? poll.status : null;
     }
 
+    /** The quickest answer of each at its present address. */
+    Map<String, Long> roundTripsMs() {
+        return Map.copyOf(roundTripsMs);
+    }
+
     /** Whether that process was the last to answer under the name. */
     boolean reaches(String name, long incarnation) {
         Long known = reached.get(name);
@@ -107,6 +113,7 @@ final class StatusPoller implements AutoCloseable {
     /** After a change of address: the old connection may still lead to the old process. */
     void redial(String name) {
         forgetProcess(name);
+        roundTripsMs.remove(name);
         inBackground(() -> line.hangUp(name));
     }
 
@@ -114,6 +121,7 @@ final class StatusPoller implements AutoCloseable {
         long askedNanos = System.nanoTime();
         try {
             PeerStatus status = line.ask(name);
+            roundTripsMs.merge(name, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos), Math::min);
             reached.put(name, status.incarnation());
             latest.put(name, new Poll(askedNanos, System.nanoTime(), status, null, false));
         } catch (IOException | RuntimeException fault) {

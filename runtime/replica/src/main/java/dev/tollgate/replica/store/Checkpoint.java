@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -19,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder that holds the whole state at one position of the log: the history's tables, the ledger, and the last day's activity.
+ * A folder that holds the whole state at one position of the log: the history's tables, the ledger, the voters, and the
+ * last day's activity.
  *
  * @param ledgerBytes the size of the one part that each checkpoint writes anew
  */
 public record Checkpoint(Path folder, Position position, List<Path> files, Manifest manifest, long ledgerBytes) {
     static final String LEDGER = "ledger.smile";
     private static final String ACTIVITY = "activity.smile";
+    private static final String VOTERS = "voters.smile";
+    private static final Set<String> BESIDE_THE_HISTORY = Set.of(LEDGER, ACTIVITY, VOTERS, Manifest.FILE);
 
     public static Checkpoint at(Path folder) throws IOException {
         // Release 0.1.0 left a digest beside each file that it received.
@@ -85,6 +90,24 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
         write(folder.resolve(ACTIVITY), activity);
     }
 
+    static void writeVoters(Path folder, Voters voters) throws IOException {
+        write(folder.resolve(VOTERS), voters);
+    }
+
+    /** Null if an earlier release wrote it. */
+    public @Nullable Voters voters() throws IOException {
+        return fileNames().contains(VOTERS) ? read(folder.resolve(VOTERS), Voters.class) : null;
+    }
+
+    /** Completes a copy of an earlier release's checkpoint, before it is moved into place. */
+    public Checkpoint with(Voters voters) throws IOException {
+        writeVoters(folder, voters);
+        Map<String, Checksum> checksums = new TreeMap<>(manifest.files());
+        checksums.put(VOTERS, Checksum.of(folder.resolve(VOTERS)));
+        new Manifest(checksums).write(folder);
+        return at(folder);
+    }
+
     public Snapshot ledger() throws IOException {
         return read(folder.resolve(LEDGER), Snapshot.class);
     }
@@ -120,7 +143,7 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
             Path copy = target.resolve(file.getFileName());
             if (isTable(file)) {
                 Files.createLink(copy, file);
-            } else if (!file.endsWith(LEDGER) && !file.endsWith(ACTIVITY) && !file.endsWith(Manifest.FILE)) {
+            } else if (!BESIDE_THE_HISTORY.contains(file.getFileName().toString())) {
                 Files.copy(file, copy);
             }
         }

@@ -41,6 +41,7 @@ public record DataFolder(Path root, Identity identity) {
         if (!Files.isDirectory(root)) {
             // It will hold every tenant's queries.
             Files.setPosixFilePermissions(Files.createDirectories(root), PosixFilePermissions.fromString("rwx------"));
+            Folders.sync(requireNonNull(root.getParent()));
         }
         FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
@@ -90,6 +91,13 @@ public record DataFolder(Path root, Identity identity) {
         return group().resolve("current");
     }
 
+    /** Makes the names of Ratis's files survive a power loss. */
+    public void syncLogFolder() throws IOException {
+        for (Path folder = log(); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+            Folders.sync(folder);
+        }
+    }
+
     public Path checkpoints() {
         return group().resolve("sm");
     }
@@ -109,7 +117,7 @@ public record DataFolder(Path root, Identity identity) {
         return root.resolve("backup");
     }
 
-    /** Stands for a founding ticket that has been handed in, until the log has its first entry. */
+    /** Stands for a founding ticket that has been handed in, until the first entry is committed. */
     public Path founderMark() {
         return root.resolve("founder");
     }

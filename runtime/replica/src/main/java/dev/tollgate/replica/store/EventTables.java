@@ -1,6 +1,7 @@
 package dev.tollgate.replica.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Decided;
@@ -12,8 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -39,16 +40,16 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The history's two RocksDB tables. {@code events} maps a seq to its event. The index maps an ID to the seq of its
- * decision, to which the release appends its cause. There is no write-ahead log: Raft's log is one.
+ * The history's two RocksDB tables. {@code events} maps a seq to the {@link EventPage} that ends with it. The index maps
+ * an ID to the seq of its decision, followed by the cause of its release. There is no write-ahead log: Raft's log is one.
  */
 final class EventTables implements AutoCloseable {
     private static final long MIB = 1 << 20;
-    private static final int MOST_FOR_ONE_THREAD = 1000;
 
-    /** Their places are a stored format. */
-    private static final List<Lease.State> CAUSES =
-            List.of(Lease.State.COMPLETED, Lease.State.CANCELLED, Lease.State.EXPIRED);
+    /** As stored. Decoded, it takes several times as much. */
+    static final long FULL_READ_BYTES = 2 * MIB;
+
+    private static final byte[] EVENTS = "events".getBytes(UTF_8);
 
     private static boolean libraryLoaded;
 
@@ -56,7 +57,10 @@ final class EventTables implements AutoCloseable {
     private final RocksDB db;
     private final ColumnFamilyHandle index;
     private final ColumnFamilyHandle events;
-    private final WriteOptions unlogged;
+    private final WriteOptions inOrder;
+    private final ReadOptions cached;
+    private final ReadOptions uncached;
+    private final EventPage.Builder page = new EventPage.Builder();
 
     EventTables(Path folder) throws IOException, RocksDBException {
         loadLibrary(folder);
@@ -75,13 +79,15 @@ final class EventTables implements AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
         List<ColumnFamilyDescriptor> tables = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, indexOptions(cache)),
-                new ColumnFamilyDescriptor("events".getBytes(UTF_8), eventOptions(cache)));
+                new ColumnFamilyDescriptor(EVENTS, eventOptions(cache)));
         List<ColumnFamilyHandle> handles = new ArrayList<>();
         db = own(RocksDB.open(options, folder.toString(), tables, handles));
         index = own(handles.get(0));
         events = own(handles.get(1));
-        // The hint finds the place of each event, whose key follows the last, without a search.
-        unlogged = own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+        // The hint starts the search for each key's place at that of the last.
+        inOrder = own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+        cached = own(new ReadOptions());
+        uncached = own(new ReadOptions()).setFillCache(false);
     }
 
     /** By default RocksDB unpacks its library into the temporary folder, where a killed process leaves it. */
@@ -113,17 +119,23 @@ final class EventTables implements AutoCloseable {
         }
     }
 
-    /** Nearly every look-up is for a new ID, so filters answer it. They are paged through the cache. */
+    /**
+     * Nearly every look-up is for a new ID, so filters answer it. They are paged through the cache. Eight flushes are about
+     * as large as the first level, so that merging them into it rewrites little.
+     */
     private ColumnFamilyOptions indexOptions(LRUCache cache) {
         return own(new ColumnFamilyOptions())
                 .setMergeOperator(own(new StringAppendOperator("")))
                 .setWriteBufferSize(32 * MIB)
                 .setMemtablePrefixBloomSizeRatio(0.05)
                 .setMemtableWholeKeyFiltering(true)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(96 * MIB)
                 .setTableFormatConfig(pagedTable(cache)
                         .setFilterPolicy(own(new BloomFilter(10)))
-                        .setPartitionFilters(true));
+                        .setPartitionFilters(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true));
     }
 
     /** Keys only rise, so compaction moves these files and never rewrites them. */
@@ -147,25 +159,61 @@ final class EventTables implements AutoCloseable {
         return resource;
     }
 
-    static List<byte[]> encode(List<Event> page) {
-        return page.stream().map(Binary::encode).toList();
-    }
-
-    void write(List<Event> page, List<byte[]> encodedPage) throws RocksDBException {
+    /**
+     * One thread at a time may append.
+     *
+     * @param decisions for each event, its {@link PackedDecision} if it has one
+     * @param packed false while a replica of the last release may have to read them
+     */
+    void append(List<Event> next, List<byte @Nullable []> decisions, boolean packed) throws RocksDBException {
         try (WriteBatch batch = new WriteBatch()) {
-            Iterator<byte[]> encoded = encodedPage.iterator();
-            for (Event event : page) {
-                byte[] seq = key(event.seq());
-                batch.put(events, seq, encoded.next());
-                if (event instanceof Event.Admit admit) {
-                    batch.put(index, key(admit.id()), seq);
-                } else if (event instanceof Event.Reject reject) {
-                    batch.put(index, key(reject.id()), seq);
-                } else if (event instanceof Event.Release release) {
-                    batch.merge(index, key(release.id()), new byte[] {(byte) CAUSES.indexOf(release.cause())});
+            for (int index = 0; index < next.size(); index++) {
+                Event event = next.get(index);
+                if (!packed) {
+                    batch.put(events, key(event.seq()), Binary.encode(event));
+                    continue;
+                }
+                page.add(event, decisions.get(index));
+                if (index == next.size() - 1 || !page.hasRoomFor(next.get(index + 1))) {
+                    batch.put(events, key(event.seq()), page.take());
                 }
             }
-            db.write(unlogged, batch);
+            db.write(inOrder, batch);
+        }
+    }
+
+    /** What the index is told of an ID. Without a seq, the ending is appended to what it has. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Indexed(byte[] id, long seq, Lease.@Nullable State ending) {
+        Indexed(String id, long seq, Lease.@Nullable State ending) {
+            this(key(id), seq, ending);
+        }
+
+        private byte[] value() {
+            ByteBuffer value =
+                    ByteBuffer.allocate((seq == RecentId.STORED ? 0 : Long.BYTES) + (ending == null ? 0 : 1));
+            if (seq != RecentId.STORED) {
+                value.putLong(seq);
+            }
+            if (ending != null) {
+                value.put((byte) EventPage.CAUSES.indexOf(ending));
+            }
+            return value.array();
+        }
+    }
+
+    /** It sorts the list. Each key then finds its place close to the last, and not by a dozen misses of the cache. */
+    void index(List<Indexed> entries) throws RocksDBException {
+        entries.sort((one, other) -> Arrays.compareUnsigned(one.id, other.id));
+        try (WriteBatch batch = new WriteBatch()) {
+            for (Indexed entry : entries) {
+                if (entry.seq == RecentId.STORED) {
+                    batch.merge(entry.id, entry.value());
+                } else {
+                    batch.put(entry.id, entry.value());
+                }
+            }
+            db.write(inOrder, batch);
         }
     }
 
@@ -181,41 +229,64 @@ final class EventTables implements AutoCloseable {
         if (found == null) {
             return null;
         }
-        Event event = Binary.decode(db.get(events, found, 0, Long.BYTES), Event.class);
-        if (event instanceof Event.Admit admit) {
-            Lease.State ending = found.length > Long.BYTES ? CAUSES.get(found[Long.BYTES]) : null;
-            return new Decided(admit.query(), admit.decision(), ending);
-        }
-        Event.Reject reject = (Event.Reject) event;
-        return new Decided(reject.query(), reject.decision(), null);
+        return decidedAt(ByteBuffer.wrap(found).getLong())
+                .endedBy(found.length > Long.BYTES ? EventPage.CAUSES.get(found[Long.BYTES]) : null);
     }
 
-    List<Event> read(long after, int limit) throws RocksDBException {
-        List<byte[]> page = new ArrayList<>();
-        try (ReadOptions scan = new ReadOptions().setFillCache(false);
-                RocksIterator cursor = db.newIterator(events, scan)) {
-            for (cursor.seek(key(Math.max(after, 0) + 1)); cursor.isValid() && page.size() < limit; cursor.next()) {
-                page.add(cursor.value());
+    Decided decidedAt(long seq) throws RocksDBException {
+        return requireNonNull(
+                Decided.by(read(cached, seq - 1, 1, Long.MAX_VALUE).get(0)));
+    }
+
+    List<Event> read(long after, int limit, long enoughBytes) throws RocksDBException {
+        return read(uncached, after, limit, enoughBytes);
+    }
+
+    private List<Event> read(ReadOptions how, long after, int limit, long enoughBytes) throws RocksDBException {
+        List<Event> found = new ArrayList<>();
+        try (RocksIterator cursor = db.newIterator(events, how)) {
+            cursor.seek(key(Math.max(after, 0) + 1));
+            for (long bytes = 0; cursor.isValid() && found.size() < limit; cursor.next()) {
+                byte[] stored = cursor.value();
+                bytes += stored.length;
+                EventPage.read(stored, after, limit, found);
+                if (found.size() == limit || bytes >= enoughBytes) {
+                    break;
+                }
             }
             cursor.status();
         }
-        return (page.size() > MOST_FOR_ONE_THREAD ? page.parallelStream() : page.stream())
-                .map(bytes -> Binary.decode(bytes, Event.class))
-                .toList();
+        return found;
     }
 
-    /** Appends the events of {@code ahead} that these tables lack. */
-    void catchUpWith(EventTables ahead) throws RocksDBException {
-        long last;
+    /** The IDs in the index from that one on, in the order of their bytes. */
+    List<String> ids(String from, int limit) throws RocksDBException {
+        List<String> found = new ArrayList<>(limit);
+        try (RocksIterator cursor = db.newIterator(index, uncached)) {
+            for (cursor.seek(key(from)); cursor.isValid() && found.size() < limit; cursor.next()) {
+                found.add(new String(cursor.key(), UTF_8));
+            }
+            cursor.status();
+        }
+        return found;
+    }
+
+    /** By the number of events, of which a decision has one or two. It is 0 only if there are none. */
+    long aboutHowManyIds() {
+        long events = db.getLiveFilesMetaData().stream()
+                .filter(file -> Arrays.equals(file.columnFamilyName(), EVENTS))
+                .mapToLong(file -> ByteBuffer.wrap(file.largestKey()).getLong())
+                .max()
+                .orElse(0);
+        return events - events / 3;
+    }
+
+    /** 0 if there is no event. */
+    long lastSeq() throws RocksDBException {
         try (RocksIterator cursor = db.newIterator(events)) {
             cursor.seekToLast();
             cursor.status();
-            last = cursor.isValid() ? ByteBuffer.wrap(cursor.key()).getLong() : 0;
-        }
-        List<Event> page = ahead.read(last, MOST_FOR_ONE_THREAD);
-        while (!page.isEmpty()) {
-            write(page, encode(page));
-            page = ahead.read(page.get(page.size() - 1).seq(), MOST_FOR_ONE_THREAD);
+            return cursor.isValid() ? ByteBuffer.wrap(cursor.key()).getLong() : 0;
         }
     }
 

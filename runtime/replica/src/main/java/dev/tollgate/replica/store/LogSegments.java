@@ -10,10 +10,15 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 
 /** Checks the files of Ratis's log. */
-final class LogSegments {
+public final class LogSegments {
     private static final Pattern CLOSED = Pattern.compile("log_(\\d+)-(\\d+)");
 
     private LogSegments() {}
+
+    /** Both kinds of segment are named by it. */
+    public static long firstIndex(Path segment) {
+        return Long.parseLong(segment.getFileName().toString().replaceFirst("log_(?:inprogress_)?([0-9]+).*", "$1"));
+    }
 
     /** The open segment is left out, since its end may be torn by a write under way. */
     static void verify(Path folder) throws IOException {

@@ -140,6 +140,24 @@ class ActivityTest {
     }
 
     @Test
+    void theLeasesBytesOutlastACheckpointAndEndWithThem() {
+        admit("small", "a");
+        apply(new Entry.Admit(
+                Samples.query("large").withTenant("b").withLabels(Map.of("text", "x".repeat(1000))),
+                Samples.admission("large")));
+        long total = activity.leaseBytes().total();
+        for (boolean withStoredCopy : List.of(true, false)) {
+            restart(withStoredCopy);
+            assertThat(activity.leaseBytes().total()).isEqualTo(total);
+            assertThat(activity.leaseBytes().of("b"))
+                    .isGreaterThan(activity.leaseBytes().of("a") + 2000);
+        }
+        apply(new Entry.Complete("small", null));
+        apply(new Entry.Cancel("large"));
+        assertThat(activity.leaseBytes().total()).isZero();
+    }
+
+    @Test
     void madeUpTenantsCannotFillTheMemory() {
         for (int number = 0; number < 2 * Activity.MOST_TENANTS; number++) {
             refuse("q" + number, "t" + number, "congested");
@@ -170,6 +188,17 @@ class ActivityTest {
                 .containsExactly(
                         tuple(Problem.SITE_UNREACHABLE, beganMs, nowMs),
                         tuple(Problem.LEADER_CHANGED, beganMs, beganMs + 4000));
+    }
+
+    @Test
+    void strandedRoomThatShrinksIsOneIncidentWithItsFirstAndItsLatestSize() {
+        for (String size : List.of("90 cores", "40 cores", "5 cores")) {
+            apply(new Entry.Problems("first", List.of(new Problem(Problem.ROOM_STRANDED, "east", size))));
+            restart(true);
+        }
+        assertThat(view().incidents())
+                .extracting(Incident::message, Incident::beganAs, Incident::end)
+                .containsExactly(tuple("5 cores", "90 cores", null));
     }
 
     private void admit(String id, String tenant) {
@@ -213,7 +242,7 @@ class ActivityTest {
                     ? QueryLister.running(activity, request)
                     : QueryLister.refused(
                             activity,
-                            (after, limit) -> history.events().subList((int) after, (int) after + limit),
+                            (after, limit) -> history.events().subList((int) after, (int) after + Math.min(limit, 300)),
                             request);
             page.items().forEach(item -> ids.add(item.row().id()));
             position = page.next();

@@ -3,12 +3,15 @@ package dev.tollgate.replica.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.replica.Samples;
 import java.io.IOException;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -32,7 +36,7 @@ class DiskHistoryTest {
         throw new AssertionError(fault);
     }
 
-    /** IDs are looked up while they are unwritten, being written, written and restored from a checkpoint. */
+    /** IDs are looked up while they are unwritten, being written, written and restored from a checkpoint, in both forms. */
     @Property(tries = 10, seed = "1")
     void agreesWithTheHistoryOnTheHeap(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
@@ -50,7 +54,7 @@ class DiskHistoryTest {
                     next(id, expected, random)
                             .ifPresent(event -> List.of(history, expected).forEach(h -> h.append(event)));
                     if (random.nextInt(5) == 0) {
-                        history.endBatch();
+                        history.endBatch(anyLevel(random), random.nextBoolean());
                     }
                     assertThat(history.find(id)).isEqualTo(expected.find(id));
                 }
@@ -64,6 +68,79 @@ class DiskHistoryTest {
             }
         }
         Folders.delete(data.root());
+    }
+
+    private static EncodedBatch anyLevel(Random random) {
+        return EncodedBatch.of(
+                Batch.opening(1, random.nextInt(1500)), random.nextBoolean() ? FeatureLevel.ONE : FeatureLevel.TWO);
+    }
+
+    /** The checkpoint that it takes over has leases that are live, and others begin and end afterwards. */
+    @Property(tries = 5, seed = "1")
+    void agreesStillOnAnothersFiles(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        Path root = Files.createTempDirectory("history");
+        Checkpoints checkpoints = new Checkpoints(new DataFolder(root, Identity.of(LEDGER.charter(), "eu")));
+        Files.createDirectories(root.resolve("scratch"));
+        MemoryHistory expected = new MemoryHistory();
+        try (DiskHistory own = new DiskHistory(root.resolve("own"), null, DiskHistoryTest::fail);
+                DiskHistory other = new DiskHistory(root.resolve("other"), null, DiskHistoryTest::fail)) {
+            decide(random, expected, own, other);
+            Checkpoint good =
+                    other.checkpoint(checkpoints, new Position(1, 1), LEDGER).join();
+            decide(random, expected, own);
+            assertThat(own.rebase(good)).isTrue();
+            decide(random, expected, own);
+            own.checkpoint(checkpoints, new Position(1, 2), LEDGER).join();
+        }
+        try (DiskHistory restarted =
+                new DiskHistory(root.resolve("own"), checkpoints.latest(), DiskHistoryTest::fail)) {
+            decide(random, expected, restarted);
+        }
+        Folders.delete(root);
+    }
+
+    private static void decide(Random random, MemoryHistory expected, DiskHistory... histories) {
+        for (int step = 0; step < 400; step++) {
+            next("q" + random.nextInt(1000), expected, random).ifPresent(event -> {
+                expected.append(event);
+                List.of(histories).forEach(history -> history.append(event));
+            });
+        }
+        for (DiskHistory history : histories) {
+            history.endBatch(anyLevel(random), false);
+            assertThat(history.events(0, 10_000)).isEqualTo(expected.events());
+            for (int id = 0; id < 1000; id++) {
+                assertThat(history.find("q" + id)).isEqualTo(expected.find("q" + id));
+            }
+        }
+    }
+
+    /** So many that the filter of IDs is loaded in several steps, and events fill many pages. */
+    @Test
+    void findsEveryIdAfterARestart(@TempDir Path root) throws IOException {
+        DataFolder data = new DataFolder(root, Identity.of(LEDGER.charter(), "eu"));
+        Checkpoints checkpoints = new Checkpoints(data);
+        MemoryHistory expected = new MemoryHistory();
+        List<String> ids = IntStream.range(0, 25_000).mapToObj(id -> "q" + id).toList();
+        try (DiskHistory history = new DiskHistory(data.scratch().resolve("history"), null, DiskHistoryTest::fail)) {
+            Query query = Samples.query("q");
+            for (String id : ids) {
+                Decision.Rejection no = new Decision.Rejection(id, Reasons.CANCELLED, false, null, List.of(), "No.");
+                expected.append(
+                        new Event.Reject(expected.events().size() + 1L, Instant.EPOCH, id, query.withId(id), no));
+            }
+            expected.events().forEach(history::append);
+            history.endBatch();
+            history.checkpoint(checkpoints, new Position(1, 1), LEDGER).join();
+        }
+        try (DiskHistory history =
+                new DiskHistory(data.scratch().resolve("history"), checkpoints.latest(), DiskHistoryTest::fail)) {
+            for (int round = 0; round < 2; round++) {
+                assertThat(ids).allMatch(id -> expected.find(id).equals(history.find(id)));
+            }
+            assertThat(history.events(1234, 2000)).isEqualTo(expected.events().subList(1234, 3234));
+        }
     }
 
     private static Optional<Event> next(String id, MemoryHistory history, Random random) {

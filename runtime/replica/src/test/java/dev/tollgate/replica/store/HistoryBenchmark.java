@@ -23,7 +23,7 @@ public final class HistoryBenchmark {
     private static final int CHECKPOINT_EVERY = 60_000;
     private static final int REPORT_EVERY = 3_000_000;
     private static final int LIVE_LEASES = 50_000;
-    private static final int SAMPLE = 2000;
+    private static final int SAMPLE = 20_000;
 
     private HistoryBenchmark() {}
 
@@ -39,7 +39,7 @@ public final class HistoryBenchmark {
         long start = System.nanoTime();
         try (DiskHistory history = new DiskHistory(folder, checkpoints.latest(), Throwable::printStackTrace)) {
             requireNonNull(history.find(id(1)));
-            long bytes = Folders.list(folder).stream()
+            long bytes = checkpoints.latest().files().stream()
                     .mapToLong(file -> file.toFile().length())
                     .sum();
             System.out.printf(
@@ -53,6 +53,7 @@ public final class HistoryBenchmark {
         Placement placement = Samples.admission("template").placement();
         Random random = new Random(1);
         long seq = 0;
+        Instant time = Instant.now();
         long start = System.nanoTime();
         CompletableFuture<?> saved = CompletableFuture.completedFuture(null);
         for (long number = 1; number <= decisions; number++) {
@@ -61,13 +62,13 @@ public final class HistoryBenchmark {
                 throw new AssertionError(id + " was found before it was decided");
             }
             Decision.Admission admission = new Decision.Admission(id, placement, random.nextDouble(), 1);
-            history.append(new Event.Admit(++seq, Instant.now(), id, template.withId(id), admission));
+            history.append(new Event.Admit(++seq, time, id, template.withId(id), admission));
             if (number > LIVE_LEASES) {
-                history.append(
-                        new Event.Release(++seq, Instant.now(), id(number - LIVE_LEASES), Lease.State.COMPLETED, null));
+                history.append(new Event.Release(++seq, time, id(number - LIVE_LEASES), Lease.State.COMPLETED, null));
             }
             if (number % BATCH == 0) {
                 history.endBatch();
+                time = Instant.now();
             }
             if (number % CHECKPOINT_EVERY == 0 || number == decisions) {
                 saved = checkpoint.apply(number);
@@ -91,16 +92,21 @@ public final class HistoryBenchmark {
                 .filter(fresh -> history.find(id(fresh)) == null)
                 .count();
         long end = System.nanoTime();
+        long events = random.longs(SAMPLE / 100, 1, decided)
+                .map(after -> history.events(after, 1000).size())
+                .sum();
+        double eventUs = (System.nanoTime() - end) / 1e3 / events;
         if (found != SAMPLE || absent != SAMPLE) {
             throw new AssertionError("a look-up was wrong");
         }
         System.gc();
         System.out.printf(
-                "%2d million: %.0f decisions/s, old ID %.0f us, new ID %.1f us, heap %d MB, %s%n",
+                "%2d million: %.0f decisions/s, old ID %.0f us, new ID %.1f us, event in a page %.1f us, heap %d MB, %s%n",
                 decided / 1_000_000,
                 REPORT_EVERY / seconds,
                 (middle - start) / 1e3 / SAMPLE,
                 (end - middle) / 1e3 / SAMPLE,
+                eventUs,
                 (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) >> 20,
                 Files.readAllLines(Path.of("/proc/self/status")).stream()
                         .filter(line -> line.startsWith("VmRSS"))

@@ -2,14 +2,15 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.formats.Json;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryList;
 import dev.tollgate.model.Require;
+import dev.tollgate.replica.SharedRound;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import java.time.Instant;
@@ -22,14 +23,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What is happening and what happened: lists of queries, and the last day. */
 final class ActivityEndpoints {
     /** A cell that has not answered by then, and a second more, is left out and named. */
     private static final long CELL_TIMEOUT_MS = 2000;
 
+    /** The day of a thousand tenants takes megabytes, and is then made only a few times a second. */
+    private static final int DAY_BYTES_PER_MS_OF_REST = 10_000;
+
     private final ClusterRouter cluster;
+    private final SharedRound<Response.Report> dayWithTenants = sharedDay(true);
+    private final SharedRound<Response.Report> dayWithoutTenants = sharedDay(false);
 
     ActivityEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
@@ -38,7 +44,7 @@ final class ActivityEndpoints {
     List<Endpoint> endpoints() {
         return List.of(
                 new Endpoint("GET", "/v1/queries", Authenticator.Access.ANY_TOKEN, 0, this::list)
-                        .taking("state", "tenant", "site", "reason", "from", "to", "limit", "cursor"),
+                        .taking("state", "id_prefix", "tenant", "site", "reason", "from", "to", "limit", "cursor"),
                 new Endpoint("GET", "/v1/queries/{id}/query", Authenticator.Access.QUERIES, 0, this::query),
                 new Endpoint("GET", "/v1/activity", Authenticator.Access.ANY_TOKEN, 0, this::activity)
                         .taking("tenant"));
@@ -49,7 +55,7 @@ final class ActivityEndpoints {
         caller.checkSeesQueries();
         QueryFilter filter = new QueryFilter(
                 state(exchange),
-                caller.visibleIdPrefix(),
+                caller.visibleIdPrefix(exchange.text("id_prefix")),
                 caller.visibleTenant(exchange.text("tenant")),
                 exchange.text("site"),
                 exchange.text("reason"),
@@ -65,48 +71,56 @@ final class ActivityEndpoints {
         }
         ListPage page = new ListPage(exchange.text("cursor"), cluster.estate().cellCount());
         boolean latestFirst = filter.state() == QueryList.State.REFUSED;
-        respondOnceUpgraded(
-                exchange,
-                () -> siteChecked(filter)
+        exchange.respondWith(
+                siteChecked(filter)
                         .thenCompose(known -> askCells(
                                 page::hasMore,
                                 cell -> new Request.ListQueries(filter, page.position(cell), limit),
                                 Answer.Listed.class,
-                                (pages, missing) -> page.merge(pages, latestFirst, limit, missing))));
+                                (pages, missing) -> page.merge(pages, latestFirst, limit, missing))),
+                Response::ok);
     }
 
     private void query(HttpExchange exchange) {
         String id = QueryId.check(exchange.variable());
         exchange.caller().checkOwns(id);
         Deadline deadline = exchange.deadline();
-        respondOnceUpgraded(exchange, () -> {
-            CompletableFuture<Answer> answer = new CompletableFuture<>();
-            cluster.askHome(id, new Request.ReadQuery(id), deadline, answer::complete);
-            return answer.thenApply(found -> found instanceof Answer.Asked asked
-                    ? Response.ok(asked.query())
-                    : found instanceof Answer.Unknown
-                            ? Response.problem(404, "id", "has no decided query. It may still be waiting.")
-                            : Response.of(found));
-        });
+
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        cluster.askHome(id, new Request.ReadQuery(id), deadline, answer::complete);
+        exchange.respondWith(
+                answer.thenApply(found -> found instanceof Answer.Asked asked
+                        ? Response.ok(asked.query())
+                        : found instanceof Answer.Unknown
+                                ? Response.problem(404, "id", "has no decided query. It may still be waiting.")
+                                : Response.of(found)),
+                response -> response);
     }
 
     private void activity(HttpExchange exchange) {
         Caller caller = exchange.caller();
         String tenant = caller.visibleTenant(exchange.text("tenant"));
+        SharedRound<Response.Report> shared = caller.seesQueries() ? dayWithTenants : dayWithoutTenants;
+        exchange.respondWith(tenant == null ? shared.ask() : day(tenant, caller.seesQueries()), Response::ok);
+    }
+
+    private SharedRound<Response.Report> sharedDay(boolean withTenants) {
+        return new SharedRound<>(() -> day(null, withTenants), day -> day.json().length / DAY_BYTES_PER_MS_OF_REST);
+    }
+
+    private CompletableFuture<Response.Report> day(@Nullable String tenant, boolean withTenants) {
         long present = System.currentTimeMillis() / ActivityView.SLOT_MS;
         Instant from = Instant.ofEpochMilli((present - ActivityView.SLOTS + 1) * ActivityView.SLOT_MS);
-        respondOnceUpgraded(
-                exchange,
-                () -> askCells(
-                        cell -> true,
-                        cell -> new Request.ReadActivity(from, tenant),
-                        Answer.Day.class,
-                        (days, missing) -> MergedDays.of(
-                                cluster.estate(),
-                                from,
-                                days.values().stream().map(Answer.Day::view).toList(),
-                                caller.seesQueries(),
-                                missing)));
+        return askCells(
+                cell -> true,
+                cell -> new Request.ReadActivity(from, tenant),
+                Answer.Day.class,
+                (days, missing) -> MergedDays.of(
+                        cluster.estate(),
+                        from,
+                        days.values().stream().map(Answer.Day::view).toList(),
+                        name -> withTenants && (tenant == null || tenant.equals(name)),
+                        missing));
     }
 
     private static QueryList.State state(HttpExchange exchange) {
@@ -133,29 +147,8 @@ final class ActivityEndpoints {
         });
     }
 
-    /** A leader of the first release could not even read these requests. */
-    private void respondOnceUpgraded(HttpExchange exchange, Supplier<CompletableFuture<Response>> work) {
-        if (cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            exchange.respondWith(work.get(), response -> response);
-            return;
-        }
-        exchange.respondWith(
-                cluster.syncNearest().thenCompose(synced -> {
-                    if (cluster.estate().hasLevel(FeatureLevel.ONE)) {
-                        return work.get();
-                    }
-                    throw new HttpRefusal(
-                            503,
-                            "",
-                            synced instanceof Answer.Synced
-                                    ? "This needs every replica and agent to run this release. Finish the upgrade."
-                                    : "The cell of this site does not answer. Ask again shortly.");
-                }),
-                response -> response);
-    }
-
     /** Asks those of the cells that are not fenced, and joins their answers with the names of the cells that gave none. */
-    private <A extends Answer> CompletableFuture<Response> askCells(
+    private <A extends Answer> CompletableFuture<Response.Report> askCells(
             IntPredicate wanted,
             IntFunction<Request> request,
             Class<A> kind,
@@ -180,7 +173,7 @@ final class ActivityEndpoints {
                             missing.add(estate.cells().get(cell).name());
                         }
                     });
-                    return Response.ok(join.apply(answers, missing));
+                    return new Response.Report(Json.bytes(join.apply(answers, missing)));
                 });
     }
 }

@@ -57,8 +57,16 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
         }
     }
 
-    String visibleIdPrefix() {
-        return seesAll() ? "" : tenant + ":";
+    /** The beginning of the IDs that a list must keep to, given the one that was asked for. */
+    String visibleIdPrefix(@Nullable String asked) {
+        if (asked == null) {
+            return seesAll() ? "" : tenant + ":";
+        }
+        if (!seesAll() && !ownerOf(asked).equals(tenant)) {
+            throw new HttpRefusal(
+                    403, "id_prefix", "is not within the tenant " + tenant + ". Begin it with '" + tenant + ":'.");
+        }
+        return asked;
     }
 
     /** The tenant that a list or a summary must keep to, given the one that was asked for. Null is all of them. */

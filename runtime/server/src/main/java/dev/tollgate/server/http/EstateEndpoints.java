@@ -17,6 +17,7 @@ import dev.tollgate.model.TopologyView;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.usage.UsageRange;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -45,7 +46,7 @@ final class EstateEndpoints {
                 new Endpoint("GET", "/v1/events", Authenticator.Access.EVENTS, 0, this::events)
                         .taking("cell", "after", "limit"),
                 new Endpoint("GET", "/v1/usage", Authenticator.Access.EVENTS, 0, this::usage)
-                        .taking("cell", "from", "to", "by"),
+                        .taking("cell", "from", "to", "by", "limit", "cursor"),
                 new Endpoint("GET", "/v1/topology", Authenticator.Access.ANY_TOKEN, 0, this::topology),
                 new Endpoint("PUT", "/v1/topology", Authenticator.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
                         .taking("base_version"),
@@ -82,10 +83,6 @@ final class EstateEndpoints {
     }
 
     private void usage(HttpExchange exchange) {
-        if (!cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            throw new HttpRefusal(
-                    404, "", "This path is served once every node is upgraded. Sum up /v1/events until then.");
-        }
         Instant from = time(exchange, "from", Instant.EPOCH);
         Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
         if (!from.isBefore(to)) {
@@ -96,7 +93,15 @@ final class EstateEndpoints {
                 .map(Grouping::named)
                 .distinct()
                 .toList();
-        var range = new Envelope.EventRange(0, 0, new Envelope.UsageRange(from, to, by));
+        int limit = (int) Math.min(exchange.count("limit", Limits.PAGE_USAGE_ROWS), Limits.PAGE_USAGE_ROWS);
+        if (limit == 0) {
+            throw new InvalidInputException("limit", "is 0. Give 1 or more.");
+        }
+        String cursor = exchange.text("cursor");
+        // A leader of the last release would answer a cursor with the whole report again.
+        boolean paged = cursor != null
+                || (exchange.text("limit") != null && cluster.estate().hasLevel(FeatureLevel.TWO));
+        var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
         withCell(exchange, exchange.text("cell"), () -> read(exchange, range));
     }
 
@@ -119,7 +124,7 @@ final class EstateEndpoints {
                 reply -> exchange.respond(
                         reply.page() == null
                                 ? Response.of(reply.answer())
-                                : Response.ok(new Response.Raw(HttpFront.JSON, reply.page()))));
+                                : Response.ok(new Response.Report(reply.page()))));
     }
 
     private void topology(HttpExchange exchange) {

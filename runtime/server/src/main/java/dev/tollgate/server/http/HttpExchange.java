@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -75,16 +76,25 @@ record HttpExchange(
     }
 
     Deadline deadline() {
-        String text = text("timeout_s");
+        double seconds = Objects.requireNonNullElse(seconds("timeout_s"), (double) Limits.DEFAULT_TIMEOUT_S);
+        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)));
+    }
+
+    @Nullable
+    Double seconds(String name) {
+        String text = text(name);
+        if (text == null) {
+            return null;
+        }
         double seconds;
         try {
-            seconds = text == null ? Limits.DEFAULT_TIMEOUT_S : Double.parseDouble(text);
+            seconds = Double.parseDouble(text);
         } catch (NumberFormatException notNumber) {
             seconds = -1;
         }
         if (seconds < 0 || !Double.isFinite(seconds)) {
-            throw new InvalidInputException("timeout_s", "has the wrong form. Give seconds, 0 or more.");
+            throw new InvalidInputException(name, "has the wrong form. Give seconds, 0 or more.");
         }
-        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)));
+        return seconds;
     }
 }

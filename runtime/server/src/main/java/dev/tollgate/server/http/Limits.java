@@ -9,6 +9,7 @@ final class Limits {
     static final int DEFAULT_PAGE_EVENTS = 1000;
     static final int PAGE_QUERIES = 1000;
     static final int DEFAULT_PAGE_QUERIES = 100;
+    static final int PAGE_USAGE_ROWS = 10_000;
     static final int CONNECTIONS = 20_000;
     static final int DEFAULT_TIMEOUT_S = 10;
     static final int LONGEST_TIMEOUT_S = 300;
@@ -24,6 +25,9 @@ final class Limits {
     /** Of large bodies at once, and as much again of small ones. A parsed body takes several times its size. */
     static final int OPEN_BODY_BYTES = (int)
             Math.max(LARGE_BODY_BYTES, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
+
+    /** Of reports that their callers have yet to take. One that is small, or alone, always goes out. */
+    static final int OPEN_REPORT_BYTES = OPEN_BODY_BYTES;
 
     /** Longer results of batches share a room of their own, until they are sent. */
     static final int ORDINARY_RESULT_BYTES = 4 << 10;

@@ -6,6 +6,7 @@ import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.Require;
 import dev.tollgate.server.routing.Deadline;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,17 +16,24 @@ record Op(
         Exchange.Op op,
         String id,
         @Nullable Query query,
-        @Nullable Actual actual) {
+        @Nullable Actual actual,
+        @Nullable Double waitedS) {
 
     Op {
         if (op == null) {
-            throw new InvalidInputException("op", "is required. Give submit, get, renew, complete or cancel.");
+            throw new InvalidInputException("op", "is required. Give submit, get, renew, speed, complete or cancel.");
         }
         if ((op == Exchange.Op.SUBMIT) != (query != null)) {
             throw new InvalidInputException("query", "goes with the op 'submit'. Give both or neither.");
         }
         if (actual != null && op != Exchange.Op.COMPLETE) {
             throw new InvalidInputException("actual", "goes with the op 'complete'. Remove it.");
+        }
+        if (waitedS != null) {
+            if (op != Exchange.Op.SUBMIT) {
+                throw new InvalidInputException("waited_s", "goes with the op 'submit'. Remove it.");
+            }
+            Require.between("waited_s", waitedS, 0, Query.MAX_FINISH_WITHIN_S);
         }
         if (query != null && id != null && !id.equals(query.id())) {
             throw new InvalidInputException(
@@ -34,12 +42,17 @@ record Op(
         id = query == null ? QueryId.check(id) : query.id();
     }
 
-    /** Throws a {@link HttpRefusal} if the ID is not the caller's. */
+    /** The request's, counted from when the caller says that it first asked. */
+    Deadline backdate(Deadline deadline) {
+        return waitedS == null ? deadline : deadline.since(deadline.sinceMs() - Math.round(1000 * waitedS));
+    }
+
+    /** Throws a {@link HttpRefusal} if the ID is not the caller's. A {@code speed} needs at most a read. */
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);
         return switch (op) {
             case SUBMIT -> new Request.Submit(caller.claim(Objects.requireNonNull(query)), deadline.remainingMs());
-            case GET -> new Request.Get(id);
+            case GET, SPEED -> new Request.Get(id);
             case RENEW -> new Request.Renew(id);
             case COMPLETE -> new Request.Complete(id, actual);
             case CANCEL -> new Request.Cancel(id);

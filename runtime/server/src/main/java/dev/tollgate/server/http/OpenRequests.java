@@ -28,11 +28,12 @@ final class OpenRequests {
         Slot slot;
         if (request instanceof Request.Submit submit) {
             Query query = submit.query();
-            slot = new Slot(estate.rulesOf(query.tenant()).maxWaitS(query) > 0 ? waiting : prompt, query.tenant());
+            slot = new Slot(estate.rulesOf(query.tenant()).longestWaitS(query) > 0 ? waiting : prompt, query.tenant());
         } else if (request instanceof Request.Quote quote) {
             slot = new Slot(prompt, quote.query().tenant());
         } else {
-            slot = new Slot(request instanceof Request.Get ? prompt : leases, Caller.ownerOf(id));
+            boolean reads = request instanceof Request.Get || request instanceof Request.ReadQuery;
+            slot = new Slot(reads ? prompt : leases, Caller.ownerOf(id));
         }
         return slot.pool.tryTake(slot.tenant, 1) ? slot : null;
     }

@@ -4,13 +4,13 @@ import static dev.tollgate.model.Exchange.Op.CANCEL;
 import static dev.tollgate.model.Exchange.Op.COMPLETE;
 import static dev.tollgate.model.Exchange.Op.GET;
 import static dev.tollgate.model.Exchange.Op.RENEW;
+import static dev.tollgate.model.Exchange.Op.SPEED;
 import static dev.tollgate.model.Exchange.Op.SUBMIT;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.scheduling.Takeovers;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.InvalidInputException;
@@ -18,19 +18,21 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
+import dev.tollgate.server.spare.Speeds;
+import dev.tollgate.transport.Monotonic;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Submitting, reading, renewing and ending queries. */
+/** Submitting, reading, renewing and ending queries, and asking how fast they may run. */
 final class QueryEndpoints {
     /** The body of a completion. */
     record Completion(@Nullable Actual actual) {}
 
-    private static final Response TOO_MANY =
-            Response.of(new Answer.Overloaded("This tenant has its share of such operations open at this node."));
+    private static final Answer TOO_MANY =
+            new Answer.Overloaded("This tenant has its share of such operations open at this node.");
 
     /** Clients take these out of a path. Those that an earlier release decided still answer, but no more are made. */
     private static final Set<String> DOT_SEGMENTS = Set.of(".", "..");
@@ -39,19 +41,24 @@ final class QueryEndpoints {
             Response.problem(400, "id", "is only dots, which a URL's path cannot carry. Add a letter or an @SITE.");
 
     private final ClusterRouter cluster;
+    private final Speeds speeds;
     private final Metrics metrics;
     private final OpenRequests open = new OpenRequests();
+    private final WaitingSince waits = new WaitingSince();
 
-    QueryEndpoints(ClusterRouter cluster, Metrics metrics) {
+    QueryEndpoints(ClusterRouter cluster, Speeds speeds, Metrics metrics) {
+        this.speeds = speeds;
         this.cluster = cluster;
         this.metrics = metrics;
     }
 
     List<Endpoint> endpoints() {
         return List.of(
-                endpoint("PUT", "/v1/queries/{id}", this::submit),
+                endpoint("PUT", "/v1/queries/{id}", this::submit).taking("waited_s"),
                 endpoint("GET", "/v1/queries/{id}", exchange -> runBare(exchange, GET)),
                 endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
+                endpoint("POST", "/v1/queries/{id}/speed", exchange -> runBare(exchange, SPEED)),
+                endpoint("GET", "/v1/queries/{id}/speed", this::showSpeed),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
                 endpoint("POST", "/v1/queries/{id}/cancel", exchange -> runBare(exchange, CANCEL)),
                 endpoint("POST", "/v1/quote", this::quote),
@@ -64,7 +71,8 @@ final class QueryEndpoints {
     }
 
     /** Responds exactly once, on any thread. */
-    void run(Op op, Caller caller, Deadline deadline, Consumer<Response> done) {
+    void run(Op op, Caller caller, Deadline ofRequest, Consumer<Response> done) {
+        Deadline deadline = op.backdate(ofRequest);
         long startNanos = System.nanoTime();
         Consumer<Response> counted = response -> {
             metrics.countOp(op.op(), response, System.nanoTime() - startNanos);
@@ -73,16 +81,15 @@ final class QueryEndpoints {
         Request request;
         try {
             request = op.request(caller, deadline);
-        } catch (HttpRefusal refusal) {
-            counted.accept(refusal.response());
+            if (op.query() != null) {
+                cluster.estate().checkLevel(op.query());
+            }
+        } catch (HttpRefusal | InvalidInputException refusal) {
+            counted.accept(HttpFront.failure(refusal));
             return;
         }
-        try {
-            if (op.query() != null) {
-                Takeovers.checkLevel(op.query(), cluster.estate());
-            }
-        } catch (InvalidInputException early) {
-            counted.accept(Response.problem(400, early.field(), early.problem()));
+        if (op.op() == SPEED) {
+            askSpeed(op.id(), true, deadline, counted);
             return;
         }
         Runnable ask = () -> askHome(
@@ -116,15 +123,53 @@ final class QueryEndpoints {
     }
 
     private void askHome(String id, Request request, Deadline deadline, Consumer<Response> done) {
+        forward(id, request, deadline, answer -> done.accept(Response.of(answer)));
+    }
+
+    private void forward(String id, Request request, Deadline deadline, Consumer<Answer> done) {
+        if (request instanceof Request.Submit submit
+                && cluster.estate().rulesOf(submit.query().tenant()).longestWaitS(submit.query()) > 0) {
+            Deadline whole = deadline.since(waits.firstAskedAtMs(submit.query(), Monotonic.millis()));
+            send(id, request, whole, answer -> {
+                waits.answered(submit.query(), whole.sinceMs(), answer, Monotonic.millis());
+                done.accept(answer);
+            });
+        } else {
+            send(id, request, deadline, done);
+        }
+    }
+
+    private void send(String id, Request request, Deadline deadline, Consumer<Answer> done) {
         OpenRequests.Slot slot = open.tryOpen(id, request, cluster.estate());
         if (slot == null) {
             done.accept(TOO_MANY);
             return;
         }
+        long askedAt = Monotonic.micros();
         cluster.askHome(id, request, deadline, answer -> {
             slot.release();
-            done.accept(Response.of(answer));
+            speeds.overhear(Caller.ownerOf(id), request, answer, askedAt);
+            done.accept(answer);
         });
+    }
+
+    private void askSpeed(String id, boolean claims, Deadline deadline, Consumer<Response> done) {
+        speeds.serve(
+                new Speeds.Call(
+                        id,
+                        Caller.ownerOf(id),
+                        claims,
+                        deadline,
+                        speed -> done.accept(Response.ok(speed)),
+                        refusal -> done.accept(Response.of(refusal))),
+                this::forward);
+    }
+
+    private void showSpeed(HttpExchange exchange) {
+        exchange.checkNoBody();
+        String id = QueryId.check(exchange.variable());
+        exchange.caller().checkOwns(id);
+        askSpeed(id, false, exchange.deadline(), exchange::respond);
     }
 
     private void submit(HttpExchange exchange) {
@@ -157,7 +202,7 @@ final class QueryEndpoints {
             @Nullable Query query,
             @Nullable Actual actual) {
         run(
-                new Op(kind, exchange.variable(), query, actual),
+                new Op(kind, exchange.variable(), query, actual, exchange.seconds("waited_s")),
                 exchange.caller(),
                 exchange.deadline(),
                 exchange::respond);

@@ -1,6 +1,8 @@
 package dev.tollgate.server.http;
 
-import dev.tollgate.formats.Json;
+import dev.tollgate.admission.Answer;
+import dev.tollgate.formats.JsonWriter;
+import dev.tollgate.transport.Starvation;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -15,7 +17,14 @@ final class RequestContext {
     private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
     private static final long LINGER_MS = 2000;
+    private static final int USUAL_ANSWER_BYTES = 1024;
     private static final byte[] NO_BODY = new byte[0];
+
+    /** Shared by the process, since it bounds the process's memory. */
+    private static final Semaphore REPORT_ROOM = new Semaphore(Limits.OPEN_REPORT_BYTES);
+
+    private static final Response TOO_MANY_REPORTS =
+            Response.of(new Answer.Overloaded("This node has too many reports that their callers have not yet read."));
 
     private final HttpServerRequest request;
     private final Metrics metrics;
@@ -28,6 +37,7 @@ final class RequestContext {
     private int allowance = Limits.SMALL_BODY_BYTES;
 
     private int resultBytes;
+    private int reportBytes;
     private boolean bodyRead;
     private boolean over;
 
@@ -143,13 +153,27 @@ final class RequestContext {
         } else if (response.status() == 401) {
             out.putHeader("WWW-Authenticate", "Bearer");
         }
-        if (response.body() instanceof Response.Raw raw) {
+        if (response.body() instanceof Response.Report report) {
+            writeReport(report.json());
+        } else if (response.body() instanceof Response.Raw raw) {
             begin(response.status(), raw.contentType()).putHeader("Content-Security-Policy", POLICY);
             end(Buffer.buffer(raw.bytes()));
         } else {
             boolean problem = response.body() instanceof Response.Problem;
             begin(response.status(), problem ? "application/problem+json" : HttpFront.JSON);
-            end(Buffer.buffer(Json.bytes(response.body())));
+            end(Buffer.buffer(
+                    new JsonWriter(USUAL_ANSWER_BYTES).value(response.body()).take()));
+        }
+    }
+
+    private void writeReport(byte[] json) {
+        int bytes = json.length <= Limits.SMALL_BODY_BYTES ? 0 : Math.min(json.length, Limits.OPEN_REPORT_BYTES);
+        if (REPORT_ROOM.tryAcquire(bytes)) {
+            reportBytes = bytes;
+            begin(200, HttpFront.JSON);
+            end(Buffer.buffer(json));
+        } else {
+            write(TOO_MANY_REPORTS);
         }
     }
 
@@ -158,6 +182,9 @@ final class RequestContext {
         metrics.countRequest(label, status);
         if (!bodyRead) {
             discardBody();
+        }
+        if (Starvation.stallMs() > 0) {
+            request.response().putHeader("Tollgate-Starved", "true");
         }
         return request.response()
                 .setStatusCode(status)
@@ -170,6 +197,7 @@ final class RequestContext {
         request.response().end(last).onComplete(sent -> {
             freeRoom.run();
             resultRoom.release(resultBytes);
+            REPORT_ROOM.release(reportBytes);
         });
     }
 

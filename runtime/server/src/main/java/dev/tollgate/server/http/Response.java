@@ -11,6 +11,9 @@ record Response(int status, Object body) {
     /** A body that is already in its final form. */
     record Raw(String contentType, byte[] bytes) {}
 
+    /** JSON that may be large. It is made away from the event loops, and counts against a limit until it is sent. */
+    record Report(byte[] json) {}
+
     /** RFC 9457 problem details. */
     record Problem(
             String type,

@@ -3,14 +3,18 @@ package dev.tollgate.server.http;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
-import dev.tollgate.formats.Binary;
 import dev.tollgate.formats.Json;
-import dev.tollgate.formats.JsonList;
+import dev.tollgate.formats.JsonWriter;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.routing.EnvelopeCodec;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
 
 /** Takes samples through the formats as a node starts, so that no first query waits for classes to load. */
 public final class WarmUp {
@@ -22,14 +26,20 @@ public final class WarmUp {
              "placement": {"usd": 0, "reserved": {"millicores": {"a": 1}, "kbps": {}},
                "parts": [{"input": 0, "share": 1, "site": "a", "route": ["a"], "result_route": ["a"]}]}}""";
 
+    private static final EnvelopeCodec CODEC = new EnvelopeCodec();
+
+    static {
+        CODEC.useLevel(FeatureLevel.LATEST);
+    }
+
     private WarmUp() {}
 
     public static void run() {
         QueryRecord record = Json.parse(RECORD.getBytes(StandardCharsets.UTF_8), QueryRecord.class);
-        for (byte[] op : JsonList.split(OPS.getBytes(StandardCharsets.UTF_8), "ops", Limits.BATCH_OPS)) {
-            carry(Json.parse(op, Op.class).request(Caller.ANYONE, Deadline.after(0)), new Answer.Recorded(record));
+        for (Supplier<Op> op : BatchRequest.entriesOf(OPS.getBytes(StandardCharsets.UTF_8))) {
+            carry(op.get().request(Caller.ANYONE, Deadline.after(0)), new Answer.Recorded(record));
         }
-        Json.bytes(new BatchResults.Result(0, 200, null, record));
+        BatchResults.write(new JsonWriter(0), 0, Response.ok(record));
         carry(new Message.Probe("a", 0, 0, List.of("b")));
         carry(new Message.Crossing("a", 0, 0, "b"));
         carry(new Message.Echo(0, 0, "a", "b", 0));
@@ -46,6 +56,7 @@ public final class WarmUp {
     }
 
     private static void carry(Envelope envelope) {
-        Binary.decodeRun(Binary.encode(envelope), Envelope.class);
+        Queue<Envelope> one = new ArrayDeque<>(List.of(envelope));
+        CODEC.decode(CODEC.encode(one::poll, Integer.MAX_VALUE));
     }
 }

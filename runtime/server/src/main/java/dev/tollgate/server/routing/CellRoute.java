@@ -29,6 +29,10 @@ final class CellRoute {
         @Nullable
         Connection<Envelope> connectionTo(String name);
 
+        /** The one that a request takes. */
+        @Nullable
+        Connection<Envelope> connectionFor(String name, Envelope.Ask ask, boolean busy);
+
         /** This node's question to them. */
         Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen);
 
@@ -38,8 +42,16 @@ final class CellRoute {
 
     private static final long SEARCH_EVERY_MS = 100;
 
+    /** A copy that the leader has let in is decided within this, unless it may wait. */
+    private static final long COPY_WAIT_MS = 2000;
+
     /** Asking in good times too keeps a connection open to whichever replica leads next. */
     static final long KEEP_IN_TOUCH_MS = 10_000;
+
+    /** A thousand a second. For fewer, further connections are not worth keeping. */
+    private static final int BUSY_CALLS_IN_A_SWEEP = 50;
+
+    private static final long STAYS_BUSY_MS = 2000;
 
     final Throttle throttle = new Throttle();
     final String cellName;
@@ -51,6 +63,9 @@ final class CellRoute {
 
     private final AtomicReference<Envelope.@Nullable Commit> seen = new AtomicReference<>();
     private volatile @Nullable String leader;
+    private volatile boolean busy;
+    private long lastCallSwept;
+    private long busyUntilMs;
     private volatile long searchedAtMs = -SEARCH_EVERY_MS;
 
     /** Random, so that nodes that start together do not all dial at once. */
@@ -79,12 +94,15 @@ final class CellRoute {
         String target = leader;
         Envelope envelope = new Envelope.Tell(gossip);
         Connection<Envelope> connection = target == null ? null : replicas.connectionTo(target);
+        if (connection != null) {
+            connection.sendTwice(envelope);
+        }
         // Not merely free of doubt: a dead leader is dialled again and again, and each new attempt looks hopeful.
         if (connection == null || !connection.proven()) {
-            replicas.names().forEach(name -> replicas.send(name, envelope));
+            replicas.names().stream()
+                    .filter(name -> connection == null || !name.equals(target))
+                    .forEach(name -> replicas.send(name, envelope));
             search();
-        } else {
-            connection.send(envelope);
         }
     }
 
@@ -118,13 +136,18 @@ final class CellRoute {
     /** Ends the calls whose time is up, and sends again those that were lost or went to a former leader. */
     synchronized void sweep() {
         Set<Connection<Envelope>> awaited = new HashSet<>();
+        long nowMs = Monotonic.millis();
+        gaugeTraffic(nowMs);
         for (Call call : calls.values()) {
             Connection<Envelope> via = call.via;
             if (via != null && via.closed()) {
                 park(call);
             }
             String target = leader;
-            if (call.deadline.passed()) {
+            Envelope.Reply refusal = call.refusal;
+            if (refusal != null && nowMs >= Math.min(call.refusedAtMs + COPY_WAIT_MS, call.deadline.giveUpAtMs())) {
+                finish(refusal);
+            } else if (nowMs >= call.deadline.giveUpAtMs()) {
                 giveUp(call);
             } else if (target != null && !target.equals(call.sentTo)) {
                 send(call, target);
@@ -141,6 +164,13 @@ final class CellRoute {
         }
     }
 
+    private void gaugeTraffic(long nowMs) {
+        long before = lastCallSwept;
+        lastCallSwept = lastCall.get();
+        busyUntilMs = lastCallSwept - before >= BUSY_CALLS_IN_A_SWEEP ? nowMs + STAYS_BUSY_MS : busyUntilMs;
+        busy = nowMs < busyUntilMs;
+    }
+
     /** Answers every open call, when the node stops. */
     void abandon() {
         calls.values().forEach(call -> {
@@ -151,11 +181,16 @@ final class CellRoute {
 
     private void send(Call call, String target) {
         call.sentTo = target;
-        call.via = replicas.connectionTo(target);
+        call.refusal = null;
         Request request = call.request instanceof Request.Submit submit
-                ? new Request.Submit(submit.query(), call.deadline.remainingMs())
+                ? new Request.Submit(submit.query(), call.deadline.remainingMs(), call.deadline.waitedMs())
                 : call.request;
-        if (!replicas.send(target, new Envelope.Ask(cell, call.number, request, call.events, seen.get()))) {
+        Envelope.Ask ask = new Envelope.Ask(cell, call.number, request, call.events, seen.get());
+        Connection<Envelope> via = replicas.connectionFor(target, ask, busy);
+        call.via = via;
+        // A submit's copy only joins its attempt, and is answered over its own connection.
+        call.copied = via != null && request instanceof Request.Submit && via.sendCopy(ask);
+        if (!(via != null ? via.send(ask) : replicas.send(target, ask))) {
             park(call);
         }
     }
@@ -187,9 +222,28 @@ final class CellRoute {
 
     void finish(Envelope.Reply reply) {
         witness(reply.committed());
+        if (reply.answer() instanceof Answer.Overloaded && holdsBack(reply)) {
+            return;
+        }
         Call call = calls.remove(reply.call());
         if (call != null) {
             call.done.accept(reply);
+        }
+    }
+
+    /** The other copy may have been let in, and a caller that gave up on this answer would leave its lease behind. */
+    private boolean holdsBack(Envelope.Reply refusal) {
+        Call call = calls.get(refusal.call());
+        if (call == null || !call.copied) {
+            return false;
+        }
+        synchronized (call) {
+            if (call.refusal != null) {
+                return false;
+            }
+            call.refusedAtMs = Monotonic.millis();
+            call.refusal = refusal;
+            return true;
         }
     }
 
@@ -215,6 +269,9 @@ final class CellRoute {
         final Consumer<Envelope.Reply> done;
         volatile @Nullable String sentTo;
         volatile @Nullable Connection<Envelope> via;
+        volatile boolean copied;
+        volatile Envelope.@Nullable Reply refusal;
+        volatile long refusedAtMs;
         volatile String obstacle = "Its leader is unknown, unreachable or slow.";
 
         Call(

@@ -8,6 +8,7 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.replica.SharedRound;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
@@ -293,7 +294,7 @@ public final class ClusterRouter {
                 && fenced(Amendment.authorOf(known))
                 && nameOf(from).equals(amendingCell());
         if (replaces || (config.version() > known && !fenced(from))) {
-            switchboard.useCells(config.cells());
+            switchboard.useConfig(config);
             estate = new Estate(config);
         }
     }

@@ -5,9 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
-import dev.tollgate.ledger.usage.Grouping;
-import java.time.Instant;
-import java.util.List;
+import dev.tollgate.server.usage.UsageRange;
+import dev.tollgate.spare.sites.SpareMessage;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and agents send each other over the mesh. */
@@ -16,6 +15,10 @@ public sealed interface Envelope {
     /** A message between leaders and agents. */
     @JsonTypeName("Tell")
     record Tell(Message message) implements Envelope {}
+
+    /** Only a query with a floor, or a leader's report, leads to one. Neither exists below feature level 2. */
+    @JsonTypeName("Spare")
+    record Spare(SpareMessage message) implements Envelope {}
 
     /**
      * A client's request, on its one hop to a leader.
@@ -30,7 +33,12 @@ public sealed interface Envelope {
             long call,
             Request request,
             @Nullable EventRange events,
-            @Nullable Commit seen) implements Envelope {}
+            @Nullable Commit seen) implements Envelope {
+        /** Whether its answer may be large. */
+        boolean isReport() {
+            return events != null || request instanceof Request.ListQueries || request instanceof Request.ReadActivity;
+        }
+    }
 
     /** The reply to an {@link Ask}. The page of events is in its public form. */
     @JsonTypeName("Reply")
@@ -56,13 +64,16 @@ public sealed interface Envelope {
      * @param featureLevel the highest that the sender can run
      * @param seen the furthest that the sender has seen the cell commit
      * @param startingIn from a replica that has just started, to any node: its cell, about which it wants to be asked
+     * @param heapBytes the most heap that the sender may use, or 0 from an earlier release
      */
     @JsonTypeName("WhoLeads")
     record WhoLeads(
             @Nullable String node,
             int featureLevel,
             @Nullable Commit seen,
-            @Nullable Integer startingIn) implements Envelope {}
+            @Nullable Integer startingIn,
+            long heapBytes)
+            implements Envelope {}
 
     /** A hint, firsthand if it comes from the leader itself. A replica also gives it when it is taken for the leader. */
     @JsonTypeName("Leads")
@@ -85,7 +96,4 @@ public sealed interface Envelope {
             this(after, limit, null);
         }
     }
-
-    /** It includes {@code from}, but not {@code to}. */
-    record UsageRange(Instant from, Instant to, List<Grouping> by) {}
 }

@@ -5,10 +5,10 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
+import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.NodeConfig;
-import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,10 +33,21 @@ public interface LocalReplica extends AutoCloseable {
         return false;
     }
 
+    /** Whether its disk or its share of the processor is far slower than the rest of the cell's. */
+    default boolean isSlow() {
+        return false;
+    }
+
+    /** A page may be shorter than its limit, but is empty only at the end. */
     List<Event> events(long after, int limit);
 
     /** The sums of its history over that time, or null if they take longer than one request should. */
-    default @Nullable Usage usage(Instant from, Instant to) throws IOException {
+    default Usage.@Nullable Page usage(UsageRange range) {
+        return null;
+    }
+
+    /** Null if it keeps no leases. */
+    default @Nullable HeapShare heapShare() {
         return null;
     }
 

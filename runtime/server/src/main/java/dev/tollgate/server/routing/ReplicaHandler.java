@@ -5,30 +5,29 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
+import dev.tollgate.replica.HeapShare;
+import dev.tollgate.replica.ReadingDesk;
 import dev.tollgate.replica.store.Position;
-import io.vertx.core.Vertx;
+import dev.tollgate.server.usage.UsageRange;
 import io.vertx.core.buffer.Buffer;
-import java.io.IOException;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves what any node, this one too, brings to the replica in this process. */
 final class ReplicaHandler {
     private static final int FULL_PAGE_BYTES = 4 << 20;
-    private static final int MAX_PAGE_READS = 64;
+    private static final Answer STILL_SUMMING = new Answer.Overloaded(Usage.STILL_SUMMING);
     private static final String SOME_NODE = "another node";
 
-    private final Vertx vertx;
     private final String name;
     private final int cell;
     private final LocalReplica replica;
-    private final Semaphore pageReads = new Semaphore(MAX_PAGE_READS);
+    private final ReadingDesk pages = new ReadingDesk("pages of events", 16);
+    private final ReadingDesk usage = new ReadingDesk("usage reports", 4);
     private volatile boolean hasServed;
 
-    ReplicaHandler(Vertx vertx, String name, int cell, LocalReplica replica) {
-        this.vertx = vertx;
+    ReplicaHandler(String name, int cell, LocalReplica replica) {
         this.name = name;
         this.cell = cell;
         this.replica = replica;
@@ -50,6 +49,18 @@ final class ReplicaHandler {
         } else {
             throw new IllegalArgumentException("A replica cannot take " + envelope.getClass());
         }
+    }
+
+    void heapReported(String otherReplica, long bytes) {
+        HeapShare share = replica.heapShare();
+        if (share != null && bytes > 0) {
+            share.reported(otherReplica, bytes);
+        }
+    }
+
+    void stopReading() {
+        pages.close();
+        usage.close();
     }
 
     private void witnessed(String node, Envelope.@Nullable Commit seen) {
@@ -94,36 +105,19 @@ final class ReplicaHandler {
     }
 
     private void readPage(Envelope.Ask ask, Envelope.EventRange range, Answer synced, Consumer<Envelope> back) {
-        if (!pageReads.tryAcquire()) {
-            back.accept(reply(ask, new Answer.Overloaded(MAX_PAGE_READS + " pages of events are being read."), null));
-            return;
-        }
-        Envelope.UsageRange usage = range.usage();
-        vertx.executeBlocking(() -> usage == null ? page(range) : sums(usage), false)
-                .onComplete(read -> {
-                    pageReads.release();
-                    if (read.succeeded() && read.result() == null) {
+        UsageRange sums = range.usage();
+        Consumer<Answer> refuse = answer -> back.accept(reply(ask, answer, null));
+        if (sums == null) {
+            pages.read(() -> back.accept(reply(ask, synced, page(range))), refuse);
+        } else {
+            usage.read(
+                    () -> {
+                        Usage.Page rows = replica.usage(sums);
                         back.accept(
-                                reply(ask, new Answer.Overloaded("The cell is still summing up its history."), null));
-                        return;
-                    }
-                    back.accept(
-                            read.succeeded()
-                                    ? reply(ask, synced, read.result())
-                                    : reply(
-                                            ask,
-                                            new Answer.Unavailable("The history cannot be read: " + read.cause()),
-                                            null));
-                });
-    }
-
-    private byte @Nullable [] sums(Envelope.UsageRange range) throws IOException {
-        Usage usage = replica.usage(range.from(), range.to());
-        return usage == null
-                ? null
-                : Json.bytes(new Usage.Rows(range.by().stream()
-                        .flatMap(by -> usage.rows(by).stream())
-                        .toList()));
+                                rows == null ? reply(ask, STILL_SUMMING, null) : reply(ask, synced, Json.bytes(rows)));
+                    },
+                    refuse);
+        }
     }
 
     private byte[] page(Envelope.EventRange range) {

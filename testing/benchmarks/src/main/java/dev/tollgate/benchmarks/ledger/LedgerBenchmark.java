@@ -3,7 +3,6 @@ package dev.tollgate.benchmarks.ledger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.workload.Workload;
-import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
@@ -16,6 +15,7 @@ import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
@@ -23,6 +23,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replica.activity.Activity;
+import dev.tollgate.replica.store.EncodedBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +90,8 @@ public class LedgerBenchmark {
                 entries.add(new Entry.Complete(earlier.id(), null));
             }
             cycle.add(entries);
-            encoded.add(Binary.encode(new Batch(1, batch + 1, 0, entries)));
+            encoded.add(EncodedBatch.of(new Batch(1, batch + 1, 0, entries), FeatureLevel.LATEST)
+                    .bytes());
         }
         ledger.apply(Batch.opening(1, 0));
         counted.apply(Batch.opening(1, 0));
@@ -116,12 +118,12 @@ public class LedgerBenchmark {
 
     @Benchmark
     public byte[] encode() {
-        return Binary.encode(next());
+        return EncodedBatch.of(next(), FeatureLevel.LATEST).bytes();
     }
 
     @Benchmark
     public Batch decode() {
-        return Binary.decode(encoded.get(++seq % BATCHES), Batch.class);
+        return EncodedBatch.read(encoded.get(++seq % BATCHES)).batch();
     }
 
     private Batch next() {

@@ -3,7 +3,7 @@ package dev.tollgate.benchmarks.planner;
 import dev.tollgate.model.Estate;
 import dev.tollgate.placement.AvailableCapacity;
 
-/** A room that stays as it is. */
+/** A room that changes only when it is told to. */
 record EstateSnapshot(long[] capacities, long[] uses, long[] frees, boolean[] reach) implements AvailableCapacity {
     static EstateSnapshot of(Estate estate, AvailableCapacity room) {
         EstateSnapshot copy = idle(estate);
@@ -29,7 +29,11 @@ record EstateSnapshot(long[] capacities, long[] uses, long[] frees, boolean[] re
 
     /** For setting one up. */
     void fill(int resource, double share) {
-        uses[resource] = Math.round(share * capacities[resource]);
+        use(resource, Math.round(share * capacities[resource]) - uses[resource]);
+    }
+
+    void use(int resource, long more) {
+        uses[resource] += more;
         frees[resource] = Math.max(0, capacities[resource] - uses[resource]);
     }
 

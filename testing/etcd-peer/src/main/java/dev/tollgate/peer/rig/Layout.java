@@ -1,5 +1,7 @@
 package dev.tollgate.peer.rig;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
@@ -28,8 +30,6 @@ import java.util.stream.Stream;
 
 /** Turns the files of a local Tollgate cluster into the peer's: one cell, whose "replicas" are the deciders. */
 final class Layout {
-    private static final int MEMBERS = 3;
-
     private final Path dir;
     private final PeerTuning tuning;
     private final Estate estate;
@@ -40,13 +40,13 @@ final class Layout {
         this.dir = dir;
         this.tuning = tuning;
         List<String> sites = topology.sites().stream().map(Site::name).toList();
-        if (tuning.members.size() != MEMBERS
+        if (tuning.members.size() < 3
                 || !Stream.concat(tuning.members.stream(), tuning.deciders.stream())
                         .allMatch(sites::contains)) {
-            throw new InvalidInputException("", "Give three members, and only these sites: " + sites + ".");
+            throw new InvalidInputException("", "Give three members or more, and only these sites: " + sites + ".");
         }
         estate = new Estate(ClusterConfig.found(topology, List.of(new Cell("all", sites, tuning.deciders))));
-        nextPort = Ports.freeRange(3 * MEMBERS + tuning.deciders.size());
+        nextPort = Ports.freeRange(3 * tuning.members.size() + tuning.deciders.size());
     }
 
     Estate estate() {
@@ -76,26 +76,27 @@ final class Layout {
                 .toList();
         List<Peer> peers = config.peers().stream()
                 .map(peer -> passedOver.contains(peer)
-                        ? new Peer(peer.name(), Role.WORKER, peer.site(), null, peer.mesh(), null, null)
+                        ? new Peer(peer.name(), Role.WORKER, peer.site(), null, requireNonNull(peer.mesh()), null, null)
                         : peer)
                 .toList();
         Documents.write(config(node), config.withPeers(peers));
     }
 
     /**
-     * A member has one address for all its peers, so both followers reach the leader as the nearer one does. That is
-     * exact for the follower that makes the quorum, and flatters the other.
+     * A member has one address for all its peers, so all followers reach the leader as the one that completes the quorum does.
+     * A commit then takes exactly as long as it should.
      */
     List<EtcdCluster.Member> members() {
         String leader = tuning.members.get(0);
-        String nearest = tuning.members.stream()
+        String completesQuorum = tuning.members.stream()
                 .skip(1)
-                .min(Comparator.comparingDouble(site -> millis(leader, site)))
-                .orElseThrow();
+                .sorted(Comparator.comparingDouble(site -> millis(leader, site)))
+                .toList()
+                .get(tuning.members.size() / 2 - 1);
         List<EtcdCluster.Member> members = new ArrayList<>();
         for (String site : tuning.members) {
             String peers = nextAddress();
-            String dialled = reach(members.isEmpty() ? nearest : leader, site, peers);
+            String dialled = reach(members.isEmpty() ? completesQuorum : leader, site, peers);
             members.add(new EtcdCluster.Member("etcd-" + (members.size() + 1), nextAddress(), peers, dialled));
         }
         return members;

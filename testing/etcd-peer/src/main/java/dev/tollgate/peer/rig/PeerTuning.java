@@ -8,8 +8,8 @@ public final class PeerTuning {
     @Option(names = "--wan", description = "Starts the emulated WAN, which etcd's traffic crosses too.")
     boolean wan;
 
-    @Option(names = "--members", split = ",", paramLabel = "SITE", description = "etcd's three sites, leader first.")
-    List<String> members = List.of("ams", "lon", "fra");
+    @Option(names = "--members", split = ",", paramLabel = "SITE", description = "etcd's sites, leader first.")
+    List<String> members = List.of("ams", "lon", "fra", "mad", "iad");
 
     @Option(names = "--deciders", split = ",", paramLabel = "SITE", description = "The deciders' sites.")
     List<String> deciders = List.of("ams");

@@ -57,6 +57,8 @@ final class Nemesis implements Watcher {
         }
         if (dice.chance(0.75)) {
             network.setWeather(new RoughWeather(scheduler, dice));
+        } else if (endsAt % 2 == 0) {
+            network.setWeather(new StallingWeather(scheduler, new FaultDice(endsAt)));
         }
         world.setAddressing(this::anyoneWhoClaimsToLead);
         scheduler.at(endsAt, () -> {

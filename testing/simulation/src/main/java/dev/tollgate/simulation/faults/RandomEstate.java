@@ -31,9 +31,11 @@ final class RandomEstate {
     private final ClusterConfig founding;
 
     private final @Nullable RandomPromises promises;
+    private final @Nullable RandomDeadlines deadlines;
 
-    /** An estate that is founded at level zero cannot have the promises. */
-    RandomEstate(FaultDice dice, @Nullable RandomPromises offered) {
+    RandomEstate(FaultDice dice, @Nullable RandomPromises promises, @Nullable RandomDeadlines deadlines) {
+        this.deadlines = deadlines;
+        this.promises = promises;
         this.dice = dice;
         int founded = dice.between(1, dice.chance(0.2) ? MOST_SITES : 6);
         int regions = dice.between(1, 3);
@@ -41,9 +43,9 @@ final class RandomEstate {
         Topology first = new Topology(sites.subList(0, founded), linksAmong(sites.subList(0, founded)), limits());
         int cells = dice.chance(0.3) ? founded : dice.between(1, founded);
         int replicas = dice.chance(0.2) ? 5 : 3;
-        int level = dice.chance(0.15) ? FeatureLevel.ZERO : FeatureLevel.LATEST;
-        promises = level == FeatureLevel.ZERO ? null : offered;
+        int level = dice.chance(0.15) ? FeatureLevel.OLDEST : FeatureLevel.LATEST;
         first = topology(first.sites(), first.links(), first.tenants());
+        first = level < FeatureLevel.TWO ? first : withDeadlines(first);
         founding = ClusterConfig.found(first, CellLayout.of(first, cells, replicas))
                 .foundedAt(level);
     }
@@ -70,7 +72,7 @@ final class RandomEstate {
                 .filter(link -> dice.chance(0.9))
                 .map(link -> dice.chance(0.3) ? link(link.a(), link.b(), link.rttMs()) : link)
                 .toList();
-        return topology(edited, kept, dice.chance(0.5) ? limits() : current.tenants());
+        return withDeadlines(topology(edited, kept, dice.chance(0.5) ? limits() : current.tenants()));
     }
 
     Topology shrunk(Topology current, Predicate<Site> which) {
@@ -95,6 +97,11 @@ final class RandomEstate {
 
     private Topology topology(List<Site> among, List<Link> joined, List<TenantLimit> tenants) {
         return promises == null ? new Topology(among, joined, tenants) : promises.addTo(among, joined, tenants);
+    }
+
+    /** Below feature level 2, a cell must refuse the result if it has any. */
+    Topology withDeadlines(Topology plain) {
+        return deadlines == null ? plain : new Topology(plain.sites(), plain.links(), deadlines.addTo(plain.tenants()));
     }
 
     private void build(String name, String region) {

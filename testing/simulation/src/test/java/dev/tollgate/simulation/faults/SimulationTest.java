@@ -15,11 +15,13 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     @Test
     void theQuickSetKeepsEveryPromiseAndReachesEveryKindOfEvent() {
-        Campaign campaign = Campaign.run(1, 1000, 2, done -> {});
+        Campaign campaign = Campaign.run(1, 1400, 4, done -> {});
         assertThat(campaign.failures()).isEmpty();
         assertThat(campaign.counts())
                 .containsKeys(
                         "admit",
+                        "admit at a floor",
+                        "admit on spare",
                         "capacity",
                         "election",
                         "fence",
@@ -32,19 +34,20 @@ class SimulationTest {
                         "reject unreachable",
                         "release cancelled",
                         "release completed",
-                        "release expired");
-    }
-
-    @Test
-    void estatesWithGuaranteesAndBudgetsKeepEveryPromiseToo() {
-        Campaign campaign = Campaign.run(RandomPromises.LAST_PLAIN_SEED + 1, 400, 2, done -> {});
-        assertThat(campaign.failures()).isEmpty();
+                        "release expired",
+                        "speed above the floor");
     }
 
     /** In this seed, the last claims for whole resources look like a burst. */
     @Test
     void aBurstRaisesNoPriceOfAnUnusedResource() {
         assertThat(Campaign.run(217_272, 1, 1, done -> {}).failures()).isEmpty();
+    }
+
+    /** In this seed, a replacement waits, and the plan of its hold counts the old query's release twice. */
+    @Test
+    void aPlanThatLooksAheadSeesNoMoreRoomThanThereIs() {
+        assertThat(Campaign.run(61_073_312, 1, 1, done -> {}).failures()).isEmpty();
     }
 
     @Test

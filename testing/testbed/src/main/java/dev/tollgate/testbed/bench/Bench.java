@@ -1,5 +1,7 @@
 package dev.tollgate.testbed.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.deploy.Folders;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.cluster.LocalCluster;
@@ -13,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Runs trials. */
 public final class Bench {
+    private static final double SHARE_OF_HIGHEST_RATE = 0.7;
+
     private final Consumer<String> progress;
 
     public Bench(Consumer<String> progress) {
@@ -21,12 +25,21 @@ public final class Bench {
 
     /** On a fresh cluster in a new folder below {@code parent}, which is deleted afterwards. */
     public BenchReport run(Trial trial, Path parent) throws IOException, InterruptedException {
+        if (trial.row.losesLeader() && trial.rate == 0) {
+            trial.rate = SHARE_OF_HIGHEST_RATE * highestRate(trial, parent);
+        }
         Path dir = Files.createTempDirectory(parent, "tollgate-bench");
         Options options = Options.of(trial.topology()).withWan(trial.wan);
         Stopwatch starting = new Stopwatch();
         try (LocalCluster cluster =
                 LocalCluster.up(dir, trial.cells == null ? options : options.withCells(trial.cells))) {
             double upS = starting.seconds();
+            if (trial.wan) {
+                cluster.wan().lose(trial.loss);
+            }
+            if (trial.row.losesLeader()) {
+                return new LossDrill(trial, cluster, progress).run();
+            }
             BenchReport report =
                     trial.row.storesHistory() ? afterLongPast(trial, cluster) : run(trial, Venue.of(cluster));
             if (trial.row == Row.INTERFACE) {
@@ -39,11 +52,13 @@ public final class Bench {
         }
     }
 
-    public BenchReport run(Trial trial, Venue venue) throws IOException {
-        if (trial.row.storesHistory()) {
+    public BenchReport run(Trial trial, Venue venue) throws IOException, InterruptedException {
+        if (trial.row.runsInRounds()) {
+            return new Rounds(trial, venue, progress).run();
+        }
+        if (trial.row.storesHistory() || trial.row.losesLeader()) {
             throw new InvalidInputException(
-                    trial.row.toString(),
-                    "replaces a cell's data, so it starts its own cluster. Leave out --dir and --url.");
+                    trial.row.toString(), "harms a cell, so it starts its own cluster. Leave out --dir and --url.");
         }
         BenchReport report =
                 BenchReport.of(trial, Drive.run(trial, venue, trial.auditOnlyNew ? venue.eventsSoFar() : 0, progress));
@@ -57,6 +72,19 @@ public final class Bench {
             Rest.measure(trial, venue, report.figures());
         }
         return report;
+    }
+
+    private double highestRate(Trial trial, Path parent) throws IOException, InterruptedException {
+        Trial peak = Row.PEAK.trial();
+        peak.shape = trial.shape;
+        peak.sites = trial.sites;
+        peak.wan = trial.wan;
+        peak.seed = trial.seed;
+        peak.warmUpS = trial.warmUpS;
+        peak.seconds = trial.seconds / 3;
+        BenchReport report = run(peak, parent);
+        progress.accept(report.line());
+        return requireNonNull(report.load()).timed().decisionsPerS();
     }
 
     private BenchReport duringRefill(Trial trial, LocalCluster cluster, Past past)

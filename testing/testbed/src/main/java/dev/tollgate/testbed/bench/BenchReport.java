@@ -7,14 +7,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What came of a trial.
  *
  * @param figures by name, with the unit at the name's end
  * @param faults what makes the figures worthless. A missed target is no fault.
+ * @param load null for a row that runs in rounds
  */
-public record BenchReport(String row, long seed, Map<String, Double> figures, List<String> faults, LoadReport load) {
+public record BenchReport(
+        String row,
+        long seed,
+        Map<String, Double> figures,
+        List<String> faults,
+        @Nullable LoadReport load) {
     private static final double LEAST_ADMITTED_PERCENT = 80;
 
     static BenchReport of(Trial trial, LoadReport load) {
@@ -44,8 +51,9 @@ public record BenchReport(String row, long seed, Map<String, Double> figures, Li
         if (load.leasesLost() > 0) {
             faults.add(load.leasesLost() + " leases were lost");
         }
-        // A burst is larger than the estate, as storms are, and a refill cuts a site off.
-        if (trial.burst == 0 && trial.row != Row.REFILL && admittedPercent < LEAST_ADMITTED_PERCENT) {
+        // A burst is larger than the estate, as storms are, and queries that need a lost site are refused.
+        boolean losesSite = trial.row == Row.REFILL || trial.row == Row.SITE_LOSS;
+        if (trial.burst == 0 && !losesSite && admittedPercent < LEAST_ADMITTED_PERCENT) {
             faults.add("too few were admitted");
         }
         return faults;

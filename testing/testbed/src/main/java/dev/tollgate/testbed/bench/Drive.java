@@ -1,6 +1,7 @@
 package dev.tollgate.testbed.bench;
 
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
@@ -28,22 +29,34 @@ final class Drive {
 
     static LoadReport run(Trial trial, Venue venue, long storedEvents, Consumer<String> progress) throws IOException {
         Venue.Layout layout = venue.layout();
-        Set<String> sites = Set.copyOf(trial.share.sites(layout.cells()));
+        LoadOptions options =
+                options(trial, venue, layout).skippedEvents(storedEvents).progress(progress);
+        Stream<TraceLine> trace = trace(trial, layout);
+        return new Load(options).run((trial.longLeases ? trace.map(Drive::withLongLease) : trace).iterator());
+    }
+
+    static LoadOptions options(Trial trial, Venue venue, Venue.Layout layout) {
         int window = trial.window == null ? Integer.MAX_VALUE : trial.window;
-        int warmUpWindow = Math.max(trial.window == null ? WARM_UP_WINDOW : window, trial.wan ? (int) trial.rate : 0);
-        LoadOptions options = new LoadOptions(venue.targets(), trial.warmUpS + trial.seconds)
+        int secondsWorth = (int) (trial.rate / trial.share.of());
+        int warmUpWindow = Math.max(trial.window == null ? WARM_UP_WINDOW : window, trial.wan ? secondsWorth : 0);
+        return new LoadOptions(venue.targets(), trial.warmUpS + trial.seconds)
                 .client(venue.client().withBatching(trial.batching).withRetryBusy(trial.retryBusy))
                 .warmUpS(trial.warmUpS)
                 .window(warmUpWindow, window)
                 .auditedCells(trial.share.of() == 1 ? null : trial.share.homes(layout.cells()))
-                .skippedEvents(storedEvents)
                 .startAt(trial.startAt)
-                .idTag("")
-                .progress(progress);
-        return new Load(options).run(trace(trial, layout.topology(), sites).iterator());
+                .idTag("");
     }
 
-    private static Stream<TraceLine> trace(Trial trial, Topology topology, Set<String> sites) {
+    private static TraceLine withLongLease(TraceLine line) {
+        Query query = line.query();
+        double leaseS = Math.min(Query.MAX_LEASE_S, Math.max(query.leaseS(), Math.ceil(query.durationS())));
+        return new TraceLine(line.atS(), line.runsS(), query.withLeaseS(leaseS));
+    }
+
+    static Stream<TraceLine> trace(Trial trial, Venue.Layout layout) {
+        Topology topology = layout.topology();
+        Set<String> sites = Set.copyOf(trial.share.sites(layout.cells()));
         String prefix = Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), Character.MAX_RADIX);
         Stream<TraceLine> steady =
                 stream(trial.workload(topology).withIdPrefix(prefix + "-").sentFrom(sites));

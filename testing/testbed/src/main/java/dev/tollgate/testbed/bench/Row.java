@@ -18,10 +18,14 @@ public enum Row {
     BATCH(trial -> oneCell(trial, 30_000, Batching.ALWAYS)),
     SINGLE(trial -> oneCell(trial, 10_000, Batching.NEVER)),
     PEAK(Row::peak),
+    CONTESTED(trial -> rounds(trial, 1 / 2.0)),
+    ROOMY(trial -> rounds(trial, 1 / 6.0)),
     OVERLOAD(trial -> {
         oneCell(trial, 100_000, Batching.ALWAYS);
         trial.retryBusy = false;
     }),
+    LEADER_LOSS(Row::loss),
+    SITE_LOSS(Row::loss),
     BACKLOG(trial -> {
         trial.burst = 5000;
         trial.rate = 3000;
@@ -63,18 +67,38 @@ public enum Row {
         return trial;
     }
 
+    boolean runsInRounds() {
+        return this == CONTESTED || this == ROOMY;
+    }
+
+    boolean losesLeader() {
+        return this == LEADER_LOSS || this == SITE_LOSS;
+    }
+
     boolean storesHistory() {
         return this == HISTORY || this == REFILL;
     }
 
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     private static void peak(Trial trial) {
-        oneCell(trial, 80_000, Batching.ALWAYS);
+        oneCell(trial, 150_000, Batching.ALWAYS);
         trial.window = 4000;
+    }
+
+    private static void loss(Trial trial) {
+        oneCell(trial, 0, Batching.ALWAYS);
+        trial.seconds = 30;
+    }
+
+    private static void rounds(Trial trial, double size) {
+        trial.cells = 1;
+        trial.shape = "day";
+        trial.size = size;
+        trial.seconds = 10;
     }
 
     private static void oneCell(Trial trial, double rate, Batching batching) {

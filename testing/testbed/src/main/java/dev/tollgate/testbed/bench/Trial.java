@@ -4,6 +4,7 @@ import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.model.Topology;
+import dev.tollgate.testbed.wan.PacketLoss;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,10 +21,20 @@ public final class Trial {
     public @Nullable Integer cells;
 
     public boolean wan;
-    /** The queries offered each second, by all shares together. They are sized so that this rate makes the load. */
+    public PacketLoss loss = PacketLoss.NONE;
+    /** Whether each query asks for a lease as long as itself, if the usual one is shorter. */
+    public boolean longLeases;
+    /** The queries offered each second, by all shares together. They are sized so that this rate makes the load. A row that loses a leader has 0, for 70% of the highest rate that it finds. */
     public double rate = 1000;
     /** The core-seconds offered, over those of the estate. */
     public double load = 0.9;
+
+    /** In rounds: the queries' cores and bytes, as a share of their shape's. */
+    public double size = 1;
+    /** In rounds: each query's deadline over its duration, or null for none. */
+    public @Nullable Double deadline;
+    /** In rounds: false leaves out the audit, which takes longer than the traffic. The result is then not valid. */
+    public boolean audited = true;
 
     public double warmUpS = 20;
     public double seconds = 20;

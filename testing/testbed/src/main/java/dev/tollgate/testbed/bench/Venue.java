@@ -3,6 +3,7 @@ package dev.tollgate.testbed.bench;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
@@ -10,17 +11,32 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /**
  * A running cluster, and how to call it.
+ *
+ * @param pids of its nodes, or none if they are not on this machine
  */
-public record Venue(List<Target> targets, ClientOptions client) {
+public record Venue(List<Target> targets, ClientOptions client, List<Long> pids) {
     record Layout(Topology topology, List<Cell> cells) {}
 
     static Venue of(LocalCluster cluster) throws IOException {
         List<Target> targets = Target.of(cluster.nodes());
-        return new Venue(targets, ClientOptions.of(Target.urls(targets)));
+        return new Venue(targets, ClientOptions.of(Target.urls(targets)), pidsOf(cluster.nodes()));
+    }
+
+    public static List<Long> pidsOf(ClusterFile nodes) {
+        return nodes.serving().stream().map(ClusterFile.Node::pid).toList();
+    }
+
+    /** All that its nodes have used so far. */
+    Duration cpuTime() {
+        return pids.stream()
+                .flatMap(
+                        pid -> ProcessHandle.of(pid).flatMap(node -> node.info().totalCpuDuration()).stream())
+                .reduce(Duration.ZERO, Duration::plus);
     }
 
     long eventsSoFar() {

@@ -44,12 +44,12 @@ public final class Jvm {
         return !cramped() && nodes <= CORES;
     }
 
-    /** The options, the class path and the main class, on a machine that runs so many replicas. */
-    static List<String> arguments(String role, long replicas) {
-        return arguments(role, replicas, MAIN_CLASS);
+    /** The options, the class path and the main class, on a machine that runs so many nodes of that role. */
+    static List<String> arguments(String role, long alike) {
+        return arguments(role, alike, MAIN_CLASS);
     }
 
-    public static List<String> arguments(String role, long replicas, String mainClass) {
+    public static List<String> arguments(String role, long alike, String mainClass) {
         List<String> given = Stream.of(
                         "TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
                 .map(variable -> System.getenv().getOrDefault(variable, "").strip())
@@ -60,13 +60,13 @@ public final class Jvm {
         arguments.addAll(SHALLOW_INLINING);
         arguments.addAll(NO_VERIFIER);
         arguments.addAll(NATIVE_CODE);
-        arguments.addAll(tuning(role, replicas, given));
+        arguments.addAll(tuning(role, alike, given));
         arguments.addAll(given);
         arguments.addAll(List.of("-cp", classPath(), mainClass));
         return arguments;
     }
 
-    private static List<String> tuning(String role, long replicas, List<String> given) {
+    private static List<String> tuning(String role, long alike, List<String> given) {
         if (role.equals("worker")) {
             return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=1");
         }
@@ -77,9 +77,11 @@ public final class Jvm {
         if (role.equals("replica")) {
             tuning.addAll(List.of(
                     "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ActiveProcessorCount=" + Math.min(CORES, 8)));
-            tuning.addAll(Heap.ofReplica(Heap.machineMb(), replicas, given));
+            tuning.addAll(Heap.ofReplica(Heap.machineMb(), alike, given));
         } else {
-            tuning.addAll(List.of("-XX:+UseSerialGC", "-Xms96m", "-XX:ActiveProcessorCount=2"));
+            tuning.addAll(
+                    role.equals("agent") ? Heap.ofAgent(Heap.machineMb(), alike, given) : List.of("-XX:+UseSerialGC"));
+            tuning.addAll(List.of("-Xms96m", "-XX:ActiveProcessorCount=2"));
         }
         return tuning;
     }

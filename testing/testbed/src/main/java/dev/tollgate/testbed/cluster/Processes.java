@@ -131,9 +131,9 @@ final class Processes {
         command.add("-D" + Lifetime.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
         command.add("-Djava.io.tmpdir=" + folder.scratch(node.name()));
         List<Node> serving = ClusterFile.read(folder.root()).serving();
-        long replicas =
-                serving.stream().filter(one -> one.role().equals("replica")).count();
-        command.addAll(Jvm.arguments(node.role(), replicas));
+        long alike =
+                serving.stream().filter(one -> one.role().equals(node.role())).count();
+        command.addAll(Jvm.arguments(node.role(), alike));
         command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
         command.addAll(List.of("--config", folder.config(node.name()).toString()));
         if (node.serves() && !Jvm.affordsRehearsals(serving.size())) {

@@ -21,6 +21,8 @@ final class Wiring {
     /** Linux has all of 127/8 on loopback, so a gate needs no port of its own. macOS has only 127.0.0.1. */
     static final boolean MANY_LOOPBACK_HOSTS = Ports.free("127.1.0.1", 0);
 
+    private static final int MOST_SITES_FULLY_WIRED = 64;
+
     private final Plan plan;
     private final Estate estate;
     private final boolean manyHosts;
@@ -47,7 +49,7 @@ final class Wiring {
                     member,
                     new Listen(
                             Ports.HOST + ":" + port,
-                            Ports.HOST + ":" + (port + 1),
+                            member.hasMesh() ? Ports.HOST + ":" + (port + 1) : null,
                             member.replica() ? third : null,
                             member.carriesData() ? third : null));
         }
@@ -92,7 +94,7 @@ final class Wiring {
                 relay(member));
     }
 
-    private NodeConfig.@Nullable Relay relay(Member member) {
+    private NodeConfig.@Nullable RelaySettings relay(Member member) {
         Exposure exposure = plan.exposure();
         if (exposure == null || member.role() != NodeConfig.Role.RELAY) {
             return null;
@@ -101,15 +103,20 @@ final class Wiring {
                 .filter(other -> member.asksAboutLeases(other.getKey()))
                 .map(other -> "http://" + other.getValue().http())
                 .toList();
-        return new NodeConfig.Relay(exposure.at(member.site()), urls, plan.scale());
+        return exposure.settingsAt(member.site(), urls, plan.scale());
     }
 
-    /** Agents talk to one another only over a link. Leaving out the other pairs saves most of a large estate's gates. */
+    /** Agents that share no link talk only about spare. A large estate leaves those pairs out, to save open files. */
     private boolean talks(Member from, Member to) {
         if (from.carriesData() || to.carriesData()) {
             return from.callsAboutWork(to, estate);
         }
-        return !from.equals(to) && (!plan.wan() || from.replica() || to.replica() || from.linkedTo(to, estate));
+        return !from.equals(to)
+                && (!plan.wan()
+                        || estate.siteCount() <= MOST_SITES_FULLY_WIRED
+                        || from.replica()
+                        || to.replica()
+                        || from.linkedTo(to, estate));
     }
 
     private Peer peer(Member from, Member to) {
@@ -118,6 +125,7 @@ final class Wiring {
             String bulk = reach(from, to, Objects.requireNonNull(listen.bulk()), Gate.Kind.BULK);
             return new Peer(to.name(), to.role(), to.site(), null, listen.mesh(), null, null, bulk);
         }
+        String mesh = Objects.requireNonNull(listen.mesh());
         @Nullable String raft = from.sharesLogWith(to) ? listen.raft() : null;
         boolean overLink = !from.site().equals(to.site()) && (!plan.wan() || from.linkedTo(to, estate));
         return new Peer(
@@ -125,9 +133,9 @@ final class Wiring {
                 to.role(),
                 to.site(),
                 to.replicaOf(),
-                reach(from, to, listen.mesh(), Gate.Kind.ROUTED),
+                reach(from, to, mesh, Gate.Kind.ROUTED),
                 raft == null ? null : reach(from, to, raft, Gate.Kind.ROUTED),
-                overLink ? reach(from, to, listen.mesh(), Gate.Kind.PINNED) : null);
+                overLink ? reach(from, to, mesh, Gate.Kind.PINNED) : null);
     }
 
     private String reach(Member from, Member to, String target, Gate.Kind kind) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicas null for the default
  * @param pushy whether some queries outbid any price, which fills resources to the last unit but distorts the refusals
  * @param basePort null for any free range
+ * @param sickly whether disks can be slowed, and each site has a second agent
  */
 public record Conditions(
         Topology topology,
@@ -22,34 +23,51 @@ public record Conditions(
         @Nullable Integer replicas,
         Clocks.Mode clocks,
         boolean pushy,
-        @Nullable Integer basePort) {
+        @Nullable Integer basePort,
+        boolean sickly) {
 
     public static Conditions of(
             Topology topology, long seed, double perMinute, @Nullable Integer cells, @Nullable Integer basePort) {
-        return new Conditions(topology, seed, perMinute, cells, null, Clocks.Mode.TRUE, true, basePort);
+        return new Conditions(topology, seed, perMinute, cells, null, Clocks.Mode.TRUE, true, basePort, false);
+    }
+
+    /** For a script that needs these very sites, with a cell in each region. */
+    Conditions withTopology(Topology other) {
+        return new Conditions(other, seed, perMinute, null, 3, clocks, pushy, basePort, sickly);
+    }
+
+    /** The traffic then has tenants with budgets and guarantees, and replaces some of its queries. */
+    Conditions withTenants() {
+        return new Conditions(
+                CrowdTenants.addTo(topology), seed, perMinute, cells, replicas, clocks, pushy, basePort, sickly);
     }
 
     Conditions withRateTimes(double factor) {
-        return new Conditions(topology, seed, perMinute * factor, cells, replicas, clocks, pushy, basePort);
+        return new Conditions(topology, seed, perMinute * factor, cells, replicas, clocks, pushy, basePort, sickly);
     }
 
     Conditions withCellAtEachSite() {
-        return new Conditions(topology, seed, perMinute, topology.sites().size(), replicas, clocks, pushy, basePort);
+        return new Conditions(
+                topology, seed, perMinute, topology.sites().size(), replicas, clocks, pushy, basePort, sickly);
     }
 
     public Conditions withReplicas(int count) {
-        return new Conditions(topology, seed, perMinute, cells, count, clocks, pushy, basePort);
+        return new Conditions(topology, seed, perMinute, cells, count, clocks, pushy, basePort, sickly);
     }
 
     Conditions withClocks(Clocks.Mode mode) {
-        return new Conditions(topology, seed, perMinute, cells, replicas, mode, pushy, basePort);
+        return new Conditions(topology, seed, perMinute, cells, replicas, mode, pushy, basePort, sickly);
     }
 
     Conditions withPlainValues() {
-        return new Conditions(topology, seed, perMinute, cells, replicas, clocks, false, basePort);
+        return new Conditions(topology, seed, perMinute, cells, replicas, clocks, false, basePort, sickly);
+    }
+
+    Conditions withSickness() {
+        return new Conditions(topology, seed, perMinute, cells, replicas, clocks, false, basePort, true);
     }
 
     Options options() {
-        return new Options(topology, cells, replicas, null, null, null, true, basePort, null, Map.of());
+        return new Options(topology, cells, replicas, sickly ? 2 : null, null, null, true, basePort, null, Map.of());
     }
 }

@@ -4,14 +4,19 @@ import dev.tollgate.client.ClientClock;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Event;
+import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.testbed.faults.Saboteur.Fault;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /** Scripts that stop processes, cut links and set clocks. */
 final class Outages {
     private static final int YEAR_S = 365 * 86_400;
+
+    private static final int DEAF_LEADERS = 9;
 
     private Outages() {}
 
@@ -43,20 +48,31 @@ final class Outages {
         }
     }
 
-    /** The cut lasts, so the cell goes on only if the others replace a leader whose heartbeats they still get. */
+    /**
+     * The cut lasts, so the cell goes on only if the others replace a leader whose heartbeats they still get. That takes
+     * timeouts of about 5 s. A deposed leader that holds off the election makes it 8 s in the median, and not every time.
+     */
     static void deafLeaders(Stage stage) throws IOException, InterruptedException {
-        for (Cell cell : stage.estate.cells()) {
+        double[] seconds = new double[DEAF_LEADERS];
+        for (int round = 0; round < DEAF_LEADERS; round++) {
+            Cell cell = stage.estate.cells().get(round % stage.estate.cellCount());
             Fault cut = stage.saboteur.cutLinks(stage.links(stage.leader(cell).site(), false));
             long cutUs = ClientClock.micros();
-            stage.pass(20);
-            double seconds = stage.crowd
+            DoubleSupplier toAdmit = () -> stage.crowd
                     .sample()
                     .where(one -> stage.homeOf(one).equals(cell))
                     .secondsToFirstAdmission(cutUs);
+            Poll.until(Duration.ofSeconds(20), () -> Double.isFinite(toAdmit.getAsDouble()));
+            seconds[round] = toAdmit.getAsDouble();
             stage.verdict.require(
-                    seconds < 20, "with a deaf leader, %s admits after %.1f s".formatted(cell.name(), seconds));
+                    seconds[round] < 20,
+                    "with a deaf leader, %s admits after %.1f s".formatted(cell.name(), seconds[round]));
             stage.endure(cut, 0);
+            stage.pass(5);
         }
+        Arrays.sort(seconds);
+        double median = seconds[DEAF_LEADERS / 2];
+        stage.verdict.require(median < 6.5, "the median is %.1f s, of at most 6.5 s".formatted(median));
     }
 
     static void blackouts(Stage stage) throws IOException, InterruptedException {

@@ -4,8 +4,12 @@ import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.testbed.cluster.LocalCluster;
+import dev.tollgate.testbed.cluster.SlowDisks;
+import dev.tollgate.testbed.cluster.Starver;
 import dev.tollgate.testbed.wan.Cuts;
+import dev.tollgate.testbed.wan.PacketLoss;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +56,24 @@ final class Saboteur {
         return killed;
     }
 
+    Fault slowDisks(List<Node> replicas, Duration sync) throws IOException {
+        SlowDisks slow = new SlowDisks(cluster);
+        String[] names = names(replicas);
+        for (String name : names) {
+            slow.slow(name, sync);
+        }
+        String what = sync.equals(SlowDisks.HUNG) ? "syncs hang" : "syncs take " + sync.toMillis() + " ms";
+        return inForce(what + " at " + List.of(names), List.of(), Outage::ofSite, () -> {
+            for (String name : names) {
+                slow.repair(name);
+            }
+        });
+    }
+
+    Fault starve(Node node) throws IOException {
+        return inForce("starve " + node.name(), List.of(), Outage::ofSite, new Starver(node)::end);
+    }
+
     Fault crash(String site) throws IOException, InterruptedException {
         cluster.crashSite(site);
         return inForce("crash " + site, List.of(site), Outage::ofSite, () -> cluster.recoverSite(site));
@@ -63,6 +85,16 @@ final class Saboteur {
 
     Fault cutLinks(List<String> links) throws IOException, InterruptedException {
         return cut(Cuts.ofLinks(links.toArray(String[]::new)), "cut " + links, links, Outage::ofLink);
+    }
+
+    /** Nothing is out of reach, so the audit is told of no outage. */
+    Fault lose(PacketLoss loss) throws IOException, InterruptedException {
+        cluster.wan().lose(loss);
+        return inForce(
+                "" + loss,
+                List.<String>of(),
+                Outage::ofLink,
+                () -> cluster.wan().lose(PacketLoss.NONE));
     }
 
     private interface OutageOf<T> {

@@ -12,6 +12,7 @@ import dev.tollgate.deploy.Folders;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.testbed.cluster.Lifetime;
 import dev.tollgate.testbed.cluster.LocalCluster;
+import dev.tollgate.testbed.cluster.SlowDisks;
 import dev.tollgate.testbed.load.LiveHistory;
 import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
@@ -59,6 +60,9 @@ public final class ScenarioRun {
     private void run() throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.prepare(dir, conditions.options(), Lifetime.ATTACHED)) {
             falsifyClocks(cluster);
+            if (conditions.sickly()) {
+                new SlowDisks(cluster).install();
+            }
             cluster.start(line -> {});
             List<Target> targets = Target.of(cluster.nodes());
             try (TollgateClient operator = TollgateClient.connect(ClientOptions.of(Target.urls(targets)))) {

@@ -6,7 +6,11 @@ import java.util.List;
 /** Every fault test, by name. */
 public final class Scenarios {
     public static final List<Scenario> ALL = List.of(
-            new Scenario("tour", "one fault of each main kind, quickly", Scenarios::withThree, Mixes::tour),
+            new Scenario(
+                    "tour",
+                    "one fault of each main kind, quickly",
+                    asked -> withThree(asked).withTenants(),
+                    Mixes::tour),
             new Scenario("leaders", "each leader is killed, paused and cut off", Outages::leaders),
             new Scenario("agents", "agents are killed and paused, and whole sites paused", Outages::agents),
             new Scenario("one-way", "links fail in one direction, and leaders go mute or deaf", Outages::oneWayCuts),
@@ -56,6 +60,66 @@ public final class Scenarios {
             new Scenario("rebuilt", "a region is destroyed, and rebuilt under a new cell", Successions::rebuilt),
             new Scenario("added", "a region is added, and sites move between cells", Successions::added),
             new Scenario(
+                    "tenants",
+                    "budgets, guarantees and replacements, through moves, cuts and a fence",
+                    Conditions::withTenants,
+                    Mixes::tenants),
+            new Scenario(
+                    "moved-again",
+                    "sites move on, before and after their first owner is fenced",
+                    NineSites.with(),
+                    HeldPromises::movedAgain),
+            new Scenario(
+                    "unheard",
+                    "a replacement is admitted, and its client never hears",
+                    NineSites.with(),
+                    HeldPromises::unheardReplacement),
+            new Scenario(
+                    "moved-shrink",
+                    "a query shrinks at a site that has moved under it",
+                    NineSites.with(),
+                    HeldPromises::replacementAfterAMove),
+            new Scenario(
+                    "lapsed-lease",
+                    "a cut-off borrower is asked about a long lease that has lapsed",
+                    NineSites.with(),
+                    HeldPromises::lapsedLongLease),
+            new Scenario(
+                    "paused-owner",
+                    "an owner pauses for 40 s, and its borrower elects a leader",
+                    NineSites.with(),
+                    HeldPromises::pausedOwner),
+            new Scenario(
+                    "lost-spender",
+                    "a cell spends a whole budget, and is fenced",
+                    NineSites.with(TenantLosses.BUDGET),
+                    TenantLosses::lostSpender),
+            new Scenario(
+                    "paused-budget",
+                    "the cell that owns a budget pauses",
+                    NineSites.with(TenantLosses.BUDGET),
+                    TenantLosses::pausedBudgetOwner),
+            new Scenario(
+                    "cut-quota",
+                    "the region that owns an idle quota is cut off, and uses it",
+                    NineSites.with(TenantLosses.QUOTA),
+                    TenantLosses::cutOffQuotaOwner),
+            new Scenario(
+                    "paused-pool",
+                    "a cell that has borrowed guaranteed cores pauses",
+                    NineSites.with(TenantLosses.GUARANTEE),
+                    TenantLosses::pausedBorrower),
+            new Scenario(
+                    "far-pool",
+                    "a site with a guarantee is taken whole from 400 ms away",
+                    NineSites.apart(NineSites.FAR_MS, TenantLosses.GUARANTEE),
+                    TenantLosses::farGuarantee),
+            new Scenario(
+                    "spare",
+                    "holders follow their speeds, while leaders and agents are killed, paused and cut off",
+                    NineSites.with(),
+                    SpareUnderFaults::play),
+            new Scenario(
                     "grab",
                     "a cell at each site, all wanting five times one cheap link",
                     asked -> withThree(asked).withCellAtEachSite(),
@@ -68,6 +132,11 @@ public final class Scenarios {
                     Recoveries::leadersAtPeak),
             new Scenario(
                     "calm", "nothing fails, and the waits are timed", Conditions::withPlainValues, Failovers::calm),
+            new Scenario(
+                    "packet-loss",
+                    "2% of the packets between continents are lost, and then 10%",
+                    Conditions::withPlainValues,
+                    LossyLinks::play),
             new Scenario(
                     "failover",
                     "20 leaders are killed at four times the traffic",
@@ -107,7 +176,22 @@ public final class Scenarios {
                     "mix-five",
                     "the same with five replicas",
                     asked -> asked.withReplicas(5).withClocks(Clocks.Mode.WALL),
-                    Mixes::random));
+                    Mixes::random),
+            new Scenario(
+                    "slow-disks",
+                    "a follower's disk does 20 operations a second, and then the leader's",
+                    Conditions::withSickness,
+                    Sickness::slowDisks),
+            new Scenario(
+                    "starved",
+                    "one of two agents gets a tenth of a core, and then a follower, and the leader",
+                    Conditions::withSickness,
+                    Sickness::starved),
+            new Scenario(
+                    "steady-lead",
+                    "disks are all slow, stall briefly, are slow on and off, and hang",
+                    Conditions::withSickness,
+                    Sickness::steadyLead));
 
     private Scenarios() {}
 

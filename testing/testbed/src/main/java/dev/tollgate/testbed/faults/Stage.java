@@ -40,6 +40,7 @@ final class Stage {
     final Crowd crowd;
     final TollgateClient operator;
     final ScenarioVerdict verdict;
+    final long seed;
     final Random random;
     final Disks disks;
     final Saboteur saboteur;
@@ -57,6 +58,7 @@ final class Stage {
         this.crowd = crowd;
         this.operator = operator;
         this.verdict = verdict;
+        this.seed = seed;
         estate = new Estate(cluster.charter());
         nodes = cluster.nodes().serving();
         random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -199,7 +201,7 @@ final class Stage {
     Query claim(Resource resource, double share, String submitter) {
         String from = estate.site(resource.from()).name();
         String to = estate.site(resource.to()).name();
-        double amount = resource.capacity() * share;
+        long amount = Math.round(resource.capacity() * share);
         boolean link = resource.kind() == Resource.Kind.LINK;
         Input input = new Input(
                 "", List.of(from), link ? amount / 1e6 : 0, link ? 0 : amount / 1e3, 0, false, null, List.of(from, to));

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of one load. Each setter changes this object, and returns it. */
 public final class LoadOptions {
+    /** Hears of a query's wait for its decision, or for its client to give up. */
+    public interface WaitListener {
+        void waited(long dueUs, long waitUs);
+    }
+
     final List<Target> targets;
     final double seconds;
     ClientOptions client;
@@ -27,9 +32,10 @@ public final class LoadOptions {
     @Nullable
     Instant startAt;
 
-    Runner runner = Runner.WAIT;
+    Runner runner = Runner.waiting(0);
     Supplier<List<Outage>> outages = List::of;
     Consumer<String> progress = line -> {};
+    WaitListener timedWaits = (dueUs, waitUs) -> {};
 
     @Nullable
     Path record;
@@ -115,6 +121,12 @@ public final class LoadOptions {
     /** Gets a line for people every few seconds. */
     public LoadOptions progress(Consumer<String> value) {
         progress = value;
+        return this;
+    }
+
+    /** Is told of each query that was due after the warm-up. */
+    public LoadOptions timedWaits(WaitListener value) {
+        timedWaits = value;
         return this;
     }
 

@@ -7,6 +7,7 @@ import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.testbed.load.Deadlines.Ending;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,10 +30,15 @@ final class Traffic {
     private final LoadOptions options;
     private final LoadTally tally;
     private final Set<String> undecided = ConcurrentHashMap.newKeySet();
+    /** Undecided too. They may wait for as long as their deadlines allow, which is no reason to go on. */
+    private final AtomicInteger withDeadlines = new AtomicInteger();
+
     private final Map<Reservation, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
     private final AtomicInteger open = new AtomicInteger();
+
+    private volatile boolean ending;
 
     Traffic(SiteClients clients, LoadOptions options, LoadTally tally) {
         this.clients = clients;
@@ -48,8 +54,12 @@ final class Traffic {
         return undecided.size();
     }
 
-    boolean allDecided() {
-        return undecided.isEmpty();
+    boolean onlyDeadlinesWait() {
+        return undecided.size() <= withDeadlines.get();
+    }
+
+    boolean allEnded() {
+        return undecided.isEmpty() && running.isEmpty();
     }
 
     boolean quiet() {
@@ -60,13 +70,18 @@ final class Traffic {
         Query query = line.query();
         tally.sent(query, dueUs);
         undecided.add(query.id());
+        int deadlines = tally.deadlines.finishWithinS(query) == null ? 0 : 1;
+        withDeadlines.addAndGet(deadlines);
         follow(
                 clients.of(query.id()).reserveShared(query),
                 reservation -> {
                     tally.decided(query, reservation.record().decision(), dueUs, running.size());
-                    if (reservation.record().mayRun()) {
-                        run(line, reservation);
+                    if (reservation.record().held()) {
+                        run(line, reservation, dueUs);
+                    } else {
+                        judge(line, ending ? Ending.STOPPED : Ending.REFUSED, 0, dueUs);
                     }
+                    withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 },
                 fault -> {
@@ -74,11 +89,14 @@ final class Traffic {
                     if (fault.getCause() instanceof TollgateException refusal && refusal.status() == 0) {
                         cancel(query.id());
                     }
+                    judge(line, Ending.FAILED, 0, dueUs);
+                    withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 });
     }
 
     void cancelUndecided() {
+        ending = true;
         List.copyOf(undecided).forEach(this::cancel);
     }
 
@@ -96,7 +114,7 @@ final class Traffic {
                     clients.of(lease.id()).get(lease.id()),
                     found -> {
                         if (found.record() != null
-                                && found.record().mayRun()
+                                && found.record().held()
                                 && ClientClock.micros() < lease.giveUpUs()) {
                             abandoned.add(lease);
                         }
@@ -106,7 +124,8 @@ final class Traffic {
         return open.get() > 0 || !abandoned.isEmpty();
     }
 
-    private void run(TraceLine line, Reservation reservation) {
+    private void run(TraceLine line, Reservation reservation, long dueUs) {
+        double floor = reservation.placement().floor();
         if (Math.floorMod(line.query().id().hashCode() * 0x9E3779B1, 10_007) < options.abandonPercent * 100.07) {
             reservation.abandon();
             // Twice the allowance, so that seconds without a prompt answer do not spoil the evidence.
@@ -114,19 +133,37 @@ final class Traffic {
             abandoned.add(new Abandoned(reservation.id(), ClientClock.micros() + allowedUs));
             return;
         }
-        CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation);
+        CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation, sinceS(dueUs));
         running.put(reservation, work);
         var unusedLoss = reservation.lost().thenRun(() -> {
-            tally.lostLease();
+            if (!reservation.gaveUp()) {
+                tally.lostLease();
+            }
             work.cancel(false);
         });
         var unusedEnd = work.whenComplete((actual, cutShort) -> {
+            judge(line, cutShort == null ? Ending.FINISHED : whyCutShort(reservation, work), floor, dueUs);
             follow(
                     cutShort == null ? reservation.complete(actual.orElse(null)) : reservation.cancel(),
                     record -> {},
                     tally::error);
             running.remove(reservation);
         });
+    }
+
+    private static Ending whyCutShort(Reservation reservation, CompletableFuture<?> work) {
+        if (reservation.gaveUp()) {
+            return Ending.GAVE_UP;
+        }
+        return work.isCancelled() && !reservation.lost().isDone() ? Ending.STOPPED : Ending.FAILED;
+    }
+
+    private void judge(TraceLine line, Ending how, double floor, long dueUs) {
+        tally.deadlines.judge(line, how, floor, sinceS(dueUs));
+    }
+
+    private static double sinceS(long thenUs) {
+        return (ClientClock.micros() - thenUs) / 1e6;
     }
 
     private void cancel(String id) {

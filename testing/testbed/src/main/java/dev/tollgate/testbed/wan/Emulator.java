@@ -48,6 +48,10 @@ public final class Emulator implements AutoCloseable {
         });
     }
 
+    public PacketLoss setLoss(PacketLoss loss) {
+        return onLoop(() -> network.setLoss(loss));
+    }
+
     public List<LinkTraffic> traffic() {
         return onLoop(network::traffic);
     }

@@ -9,6 +9,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.function.Supplier;
 
 /** One connection through a gate: the caller's socket, the target's, and a pipe each way between them. */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails is closed, and that is relayed.
@@ -29,8 +30,9 @@ final class WanConnection extends ChannelInboundHandlerAdapter {
         this.caller = caller;
         this.alarms = alarms;
         Gate.Kind asking = gate.kind() == Gate.Kind.BULK ? Gate.Kind.PINNED : gate.kind();
-        outward = new Pipe(asking, () -> network.route(gate.from(), gate.to(), asking), alarms);
-        back = new Pipe(gate.kind(), () -> network.route(gate.to(), gate.from(), gate.kind()), alarms);
+        Supplier<PacketLoss> losses = network.lossBetween(gate.from(), gate.to());
+        outward = new Pipe(asking, () -> network.route(gate.from(), gate.to(), asking), losses, alarms);
+        back = new Pipe(gate.kind(), () -> network.route(gate.to(), gate.from(), gate.kind()), losses, alarms);
     }
 
     /** Runs {@code closed} once both sockets have closed. */

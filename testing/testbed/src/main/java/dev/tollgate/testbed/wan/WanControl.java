@@ -41,6 +41,11 @@ public final class WanControl {
         return call("GET", "/cuts", new byte[0], Cuts.class);
     }
 
+    /** Replaces the loss in force. {@link #heal()} does not end it. */
+    public PacketLoss lose(PacketLoss loss) throws IOException, InterruptedException {
+        return call("PUT", "/loss", Json.bytes(loss), PacketLoss.class);
+    }
+
     public List<LinkTraffic> traffic() throws IOException, InterruptedException {
         return List.of(call("GET", "/links", new byte[0], LinkTraffic[].class));
     }

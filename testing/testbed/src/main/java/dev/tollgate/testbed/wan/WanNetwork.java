@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The directed links, which of them are cut, and the shortest routes over the rest. */
@@ -25,10 +27,13 @@ final class WanNetwork {
 
     private final Map<String, List<Hop>> leaving = new LinkedHashMap<>();
     private final Map<String, Map<String, WanRoute>> routesFrom = new HashMap<>();
+    private final Map<String, String> regions = new HashMap<>();
     private Cuts cuts = Cuts.NONE;
+    private PacketLoss loss = PacketLoss.NONE;
 
     WanNetwork(Topology topology, double bulkScale) {
         topology.sites().forEach(site -> leaving.put(site.name(), new ArrayList<>()));
+        topology.sites().forEach(site -> regions.put(site.name(), site.region()));
         for (Link link : topology.links()) {
             add(new Hop(link.a(), link.b(), link, bulkScale));
             add(new Hop(link.b(), link.a(), link, bulkScale));
@@ -58,6 +63,15 @@ final class WanNetwork {
         hops.values().forEach(hop -> hop.apply(next));
         detours.values().forEach(hop -> hop.apply(next));
         routesFrom.clear();
+    }
+
+    Supplier<PacketLoss> lossBetween(String from, String to) {
+        return Objects.equals(regions.get(from), regions.get(to)) ? () -> PacketLoss.NONE : () -> loss;
+    }
+
+    PacketLoss setLoss(PacketLoss next) {
+        loss = next;
+        return loss;
     }
 
     List<LinkTraffic> traffic() {

@@ -50,23 +50,26 @@ public final class WanProcess {
             case "GET /links" -> emulator.traffic();
             case "GET /cuts" -> emulator.cuts();
             case "DELETE /cuts" -> emulator.changeCuts(cuts -> Cuts.NONE);
-            case "PUT /cuts/begin" -> emulator.changeCuts(named(exchange)::plus);
+            case "PUT /cuts/begin" -> emulator.changeCuts(body(exchange, Cuts.class)::plus);
             case "PUT /cuts/end" -> {
-                Cuts ended = named(exchange);
+                Cuts ended = body(exchange, Cuts.class);
                 yield emulator.changeCuts(cuts -> cuts.minus(ended));
             }
+            case "PUT /loss" -> emulator.setLoss(body(exchange, PacketLoss.class));
             default -> throw new InvalidInputException("", "the emulated WAN does not serve " + request);
         };
     }
 
-    private static Cuts named(HttpExchange exchange) throws IOException {
-        return Json.parse(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES), Cuts.class);
+    private static <T> T body(HttpExchange exchange, Class<T> type) throws IOException {
+        return Json.parse(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES), type);
     }
 
     private static void reply(HttpExchange exchange, int status, Object body) throws IOException {
         try (exchange) {
             byte[] bytes = Json.bytes(body);
             exchange.getResponseHeaders().set("Content-Type", "application/json");
+            // This server closes idle connections after 30 s, and a PUT that met such a close would not be retried.
+            exchange.getResponseHeaders().set("Connection", "close");
             exchange.sendResponseHeaders(status, bytes.length);
             exchange.getResponseBody().write(bytes);
         }

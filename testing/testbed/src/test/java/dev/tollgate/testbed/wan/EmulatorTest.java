@@ -50,6 +50,20 @@ class EmulatorTest {
     }
 
     @Test
+    void lostPacketsStallAConnectionAndSpoilNothing() throws Exception {
+        wan.emulator.setLoss(new PacketLoss(20, 5));
+        Socket socket = wan.connect(Kind.ROUTED);
+        double slowestMs = 0;
+        for (int pings = 0; pings < 100 && slowestMs < 220; pings++) {
+            slowestMs = Triangle.pingMs(socket);
+        }
+        assertThat(slowestMs).isGreaterThanOrEqualTo(220);
+        byte[] bytes = new byte[200_000];
+        new Random(1).nextBytes(bytes);
+        assertThat(Triangle.echo(socket, bytes).get()).isEqualTo(bytes);
+    }
+
+    @Test
     void aCutSiteCarriesNothingForOthers() throws IOException {
         wan.cut(Cuts.ofSites("b"));
         assertThat(Triangle.pingMs(wan.connect(Kind.ROUTED))).isGreaterThanOrEqualTo(60);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Three sites with an echo server at c, which is 20 ms from a by way of b, and 60 ms by their own link. */
 final class Triangle implements AutoCloseable {
     static final Topology TOPOLOGY = new Topology(
-            Stream.of("a", "b", "c").map(name -> new Site(name, "r", 1, 1)).toList(),
+            Stream.of("a", "b", "c").map(name -> new Site(name, name, 1, 1)).toList(),
             List.of(new Link("a", "b", 8, 0, 10), new Link("b", "c", 8, 0, 10), new Link("a", "c", 8, 0, 60)));
 
     final ServerSocket server = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());

@@ -77,11 +77,12 @@ public final class Advisor {
         for (int round = 1; round <= ROUNDS; round++) {
             CopiesTrial trial = trial(List.of(round == 1 ? catalog : with(chosen)));
             rounds.add(trial);
-            progress.accept("Round %d of %d: %.3f%% refused with %,d copies"
+            progress.accept("Round %d of %d: %.3f%% of the value %s with %,d copies"
                     .formatted(
                             round,
                             ROUNDS,
-                            trial.summary.refusedPercent(),
+                            trial.summary.missedPercent(),
+                            trial.summary.missWord(),
                             round == 1 ? catalog.copies().size() : chosen.size()));
             priced = price(tasks, new Random(round));
             chosen = select(priced, spanS);

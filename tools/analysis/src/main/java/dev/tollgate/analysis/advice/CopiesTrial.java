@@ -12,6 +12,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,7 @@ final class CopiesTrial implements ReplayObserver {
     final PriceHistory prices;
     final ReplaySummary summary;
     final double upkeepUsdPerDay;
-    double refusedValue;
+    double missedValue;
 
     private final Set<String> refused = new HashSet<>();
     private final Map<List<String>, Double> gbReadByTableAndSite = new HashMap<>();
@@ -32,7 +33,8 @@ final class CopiesTrial implements ReplayObserver {
     /** The trace is cut into equal parts, each of which meets the copies of its own catalog, and the last one's feeds. */
     CopiesTrial(Topology topology, List<TraceLine> trace, ReplayOptions options, List<Catalog> catalogs) {
         Estate estate = Estate.of(topology);
-        prices = new PriceHistory(estate, trace.get(trace.size() - 1).atS());
+        prices = new PriceHistory(
+                estate, trace.get(trace.size() - 1).atS() - trace.get(0).atS());
         Iterable<TraceLine> lines = () -> IntStream.range(0, trace.size())
                 .mapToObj(index ->
                         Copying.applyTo(trace.get(index), catalogs.get(index * catalogs.size() / trace.size())))
@@ -54,15 +56,25 @@ final class CopiesTrial implements ReplayObserver {
 
     @Override
     public void decided(TraceLine line, Decision decision, double atS) {
-        if (!(decision instanceof Decision.Admission admission)) {
+        if (decision instanceof Decision.Rejection) {
             refused.add(decision.id());
-            refusedValue += line.query().value();
-            return;
+            missedValue += line.query().value();
         }
-        for (Placement.Part part : admission.placement().parts()) {
+    }
+
+    @Override
+    public void ended(TraceLine line, Placement placement, double doneS, double atS) {
+        missedValue += Timeliness.isOnTime(line, placement, doneS, atS)
+                ? 0
+                : line.query().value();
+        for (Placement.Part part : placement.parts()) {
             Input input = line.query().inputs().get(part.input());
             gbReadByTableAndSite.merge(
-                    List.of(Catalog.normal(input.name()), part.route().get(0)), part.share() * input.gb(), Double::sum);
+                    List.of(
+                            Catalog.normal(TableNames.of(line.query(), input)),
+                            part.route().get(0)),
+                    part.share() * input.gb() * Timeliness.shareDone(line, doneS),
+                    Double::sum);
         }
     }
 

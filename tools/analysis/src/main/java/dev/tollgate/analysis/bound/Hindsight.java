@@ -3,8 +3,10 @@ package dev.tollgate.analysis.bound;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.Replay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -56,7 +58,17 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
         this(null, 0, 0);
     }
 
-    public Bound bound(Estate estate, List<TraceLine> trace, Progress progress) {
+    /** Throws an {@link InvalidInputException} if a query has a deadline. */
+    public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
+        if (Replay.hasDeadlines(offers, estate)) {
+            throw new InvalidInputException(
+                    "trace",
+                    "has queries with deadlines. They may be slowed, and the bound holds only for queries that run at"
+                            + " full speed. Compare with replay --report, or take out finish_within_s and"
+                            + " default_deadline.");
+        }
+        List<TraceLine> trace =
+                offers.stream().map(line -> withTenantsWait(line, estate)).toList();
         Bids maker = new Bids(estate, delayS);
         Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);
         long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();
@@ -88,6 +100,12 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
                 delayS,
                 slots.lengthS(),
                 enlargements(estate, worth));
+    }
+
+    private static TraceLine withTenantsWait(TraceLine line, Estate estate) {
+        Query query = line.query();
+        double waitS = estate.rulesOf(query.tenant()).maxWaitS(query);
+        return waitS == query.maxWaitS() ? line : line.withQuery(query.withMaxWaitS(waitS));
     }
 
     private static double sumOverSlots(double[][] prices, int resource) {

@@ -3,10 +3,12 @@ package dev.tollgate.analysis.report;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -22,35 +24,40 @@ public final class Recording implements ReplayObserver {
     private static final int SAMPLES_PER_PERIOD = 6;
     private static final MathContext PLOTTED_DIGITS = new MathContext(3);
 
-    /** A set of queries, and what became of them. */
-    record Count(long queries, long refused, double value, double refusedValue, double usd) {
+    /** A set of queries, and what became of them. One is missed if it was refused, gave up or ended late. */
+    record Count(long queries, long missed, double value, double missedValue, double usd) {
         static final Count NONE = new Count(0, 0, 0, 0, 0);
 
         Count plus(Count other) {
             return new Count(
                     queries + other.queries,
-                    refused + other.refused,
+                    missed + other.missed,
                     value + other.value,
-                    refusedValue + other.refusedValue,
+                    missedValue + other.missedValue,
                     usd + other.usd);
         }
     }
 
-    /** A site's cores or one direction of a link, with its means by period: null where there was no sample. */
-    record Track(
-            String name,
-            boolean link,
-            long capacity,
-            List<@Nullable BigDecimal> fills,
-            List<@Nullable BigDecimal> prices) {}
+    /** A site's cores or one direction of a link, with its means by period. A price is null where none was sampled. */
+    record Track(String name, boolean link, long capacity, List<BigDecimal> fills, List<@Nullable BigDecimal> prices) {}
 
-    /** A size is the power of ten just below a query's core-seconds. */
+    /**
+     * A size is the power of ten just below a query's core-seconds.
+     *
+     * @param largestUsd the largest bill of one query
+     * @param chance by what share the missed value would vary, if each miss were a matter of chance
+     * @param admittedAfterEnd queries that waited until after the last arrival, when room came for nothing
+     */
     public record Run(
             String name,
             ReplaySummary summary,
             double upkeepUsdPerDay,
-            List<Obstacles.Reason> reasons,
-            List<Obstacles.Obstacle> obstacles,
+            double largestUsd,
+            double chance,
+            long admittedAfterEnd,
+            double shortestWaitS,
+            List<Obstacles.Cause> causes,
+            List<Obstacle> obstacles,
             List<Count> periods,
             Map<Integer, Count> sizes,
             List<Map.Entry<String, Count>> tenants,
@@ -63,19 +70,23 @@ public final class Recording implements ReplayObserver {
     private final Map<String, Count> byTenant = new TreeMap<>();
     private final Obstacles obstacles;
     private final ReplayObserver also;
-    private final double[][] fillSums;
+    private final Fills fills;
     private final double[][] priceSums;
     private final int[] samples;
+    private double largestUsd;
+    private double missedValue;
+    private double missedValueSquares;
+    private long admittedAfterEnd;
 
-    /** {@code also} hears of each decision. */
+    /** {@code also} hears of each decision and speed. */
     Recording(Estate estate, Periods periods, ReplayObserver also) {
         this.also = also;
         this.estate = estate;
         this.periods = periods;
         byPeriod = new Count[periods.count()];
         Arrays.fill(byPeriod, Count.NONE);
-        obstacles = new Obstacles(estate);
-        fillSums = new double[estate.resourceCount()][periods.count()];
+        obstacles = new Obstacles(estate, periods.originS());
+        fills = new Fills(estate, periods);
         priceSums = new double[estate.resourceCount()][periods.count()];
         samples = new int[periods.count()];
     }
@@ -88,17 +99,47 @@ public final class Recording implements ReplayObserver {
     @Override
     public void decided(TraceLine line, Decision decision, double atS) {
         also.decided(line, decision, atS);
+        obstacles.add(line, decision, atS);
+        if (decision instanceof Decision.Admission admission) {
+            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
+            fills.admitted(line, admission.placement(), atS);
+        } else {
+            count(line, false, 0);
+        }
+    }
+
+    @Override
+    public void speedChanged(TraceLine line, double speed, double atS) {
+        also.speedChanged(line, speed, atS);
+        fills.speedChanged(line, speed, atS);
+    }
+
+    @Override
+    public void stopped(TraceLine line, double atS) {
+        also.stopped(line, atS);
+    }
+
+    @Override
+    public void ended(TraceLine line, Placement placement, double doneS, double atS) {
+        boolean onTime = Timeliness.isOnTime(line, placement, doneS, atS);
+        count(line, onTime, placement.usd() * Timeliness.shareDone(line, doneS));
+        Resource slowedBy = fills.ended(line, atS);
+        obstacles.ended(line, placement);
+        if (!onTime) {
+            obstacles.missed(line, placement, slowedBy);
+        }
+    }
+
+    private void count(TraceLine line, boolean onTime, double usd) {
         double value = line.query().value();
-        Count count = decision instanceof Decision.Admission admission
-                ? new Count(1, 0, value, 0, admission.placement().usd())
-                : new Count(1, 1, value, value, 0);
+        Count count = onTime ? new Count(1, 0, value, 0, usd) : new Count(1, 1, value, value, usd);
         int period = periods.indexOf(line.atS());
         byPeriod[period] = byPeriod[period].plus(count);
         bySize.merge((int) Math.log10(Math.max(1, line.query().cores() * line.runsS())), count, Count::plus);
         byTenant.merge(line.query().tenant(), count, Count::plus);
-        if (decision instanceof Decision.Rejection rejection) {
-            obstacles.add(rejection, value);
-        }
+        missedValue += count.missedValue();
+        missedValueSquares += count.missedValue() * count.missedValue();
+        largestUsd = Math.max(largestUsd, usd);
     }
 
     @Override
@@ -110,9 +151,8 @@ public final class Recording implements ReplayObserver {
         samples[period]++;
         for (CapacityView.ResourceView one : view.resources()) {
             int resource = estate.resourceIndex(one.name());
-            if (one.capacity() > 0) {
-                fillSums[resource][period] += (double) one.reserved() / one.capacity();
-                priceSums[resource][period] += Double.isFinite(one.price()) ? one.price() : 0;
+            if (one.capacity() > 0 && Double.isFinite(one.price())) {
+                priceSums[resource][period] += one.price();
             }
         }
     }
@@ -127,7 +167,11 @@ public final class Recording implements ReplayObserver {
                 name,
                 summary,
                 upkeepUsdPerDay,
-                obstacles.reasons(),
+                largestUsd,
+                missedValue == 0 ? 0 : Math.sqrt(missedValueSquares) / missedValue,
+                admittedAfterEnd,
+                obstacles.shortestWaitS(),
+                obstacles.causes(),
                 obstacles.obstacles(),
                 List.of(byPeriod),
                 bySize,
@@ -141,7 +185,9 @@ public final class Recording implements ReplayObserver {
                 resource.name(),
                 resource.kind() == Resource.Kind.LINK,
                 resource.capacity(),
-                means(fillSums[index]),
+                Arrays.stream(fills.meansOf(index))
+                        .mapToObj(fill -> new BigDecimal(fill, PLOTTED_DIGITS))
+                        .toList(),
                 means(priceSums[index]));
     }
 

@@ -56,27 +56,40 @@ public final class UsageText {
 
     public static String table(Grouping by, List<UsageRow> rows) {
         List<String[]> lines = new ArrayList<>();
-        lines.add(
-                new String[] {by.toString(), "admitted", "refused", "core-hours", "GB", "measured GB", "USD", "reasons"
-                });
+        lines.add(new String[] {
+            by.toString(),
+            "admitted",
+            "refused",
+            "reserved core-h",
+            "reported core-h",
+            "GB",
+            "measured GB",
+            "USD",
+            "reasons"
+        });
         for (UsageRow row : rows) {
             lines.add(new String[] {
                 (printable(row.tenant()) + " " + printable(row.place())).strip(),
                 String.format(Locale.ROOT, "%,d", row.admitted()),
                 String.format(Locale.ROOT, "%,d", row.refused()),
-                String.format(Locale.ROOT, "%,.2f", row.coreHours()),
-                String.format(Locale.ROOT, "%,.2f", row.gb()),
-                row.measuredGb() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.measuredGb()),
-                String.format(Locale.ROOT, "%,.2f", row.usd()),
+                shown(row.coreHours()),
+                shown(row.reportedCoreHours()),
+                shown(row.gb()),
+                shown(row.measuredGb()),
+                shown(row.usd()),
                 reasons(row)
             });
         }
-        String form = IntStream.range(0, 7)
+        String form = IntStream.range(0, lines.get(0).length - 1)
                 .mapToObj(column -> (column == 0 ? "%-" : "%") + widest(lines, column) + "s  ")
                 .collect(Collectors.joining("", "", "%s"));
         return lines.stream()
                 .map(cells -> String.format(form, (Object[]) cells).stripTrailing() + "\n")
                 .collect(Collectors.joining());
+    }
+
+    private static String shown(@Nullable Double number) {
+        return number == null ? "-" : String.format(Locale.ROOT, "%,.2f", number);
     }
 
     private static int widest(List<String[]> lines, int column) {

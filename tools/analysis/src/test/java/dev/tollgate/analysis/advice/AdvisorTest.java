@@ -141,6 +141,15 @@ class AdvisorTest {
         }
     }
 
+    @Test
+    void aLullIsCutOnlyOnceASlowedQueryWouldBeOver() {
+        Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
+        Query query = reads(index -> "hot").get(0).query();
+        excerpt.add(new TraceLine(0, query.durationS(), query.withFinishWithinS(1000.0)));
+        excerpt.add(new TraceLine(50_000, 1, query));
+        assertThat(excerpt.lines().get(1).atS()).isBetween(1000.0, 2010.0);
+    }
+
     private static Advice advise(Topology topology, Catalog catalog, List<TraceLine> trace, double diskGb) {
         Excerpt excerpt = new Excerpt(Estate.of(topology));
         trace.forEach(excerpt::add);

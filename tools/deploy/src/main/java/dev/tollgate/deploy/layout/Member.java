@@ -68,6 +68,10 @@ public record Member(String name, Role role, String site, String cell) {
         return role.carriesData();
     }
 
+    public boolean hasMesh() {
+        return role != Role.RELAY;
+    }
+
     /** Where either carries data: an agent calls its own site's workers, and a carrier its like at neighbouring sites. */
     public boolean callsAboutWork(Member other, Estate estate) {
         return site.equals(other.site)

@@ -14,9 +14,14 @@ public interface Watcher {
     /** The request reached the leader at {@code askedAt}. */
     default void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {}
 
+    /** The answer has reached the client, which sent its request at {@code sentAt}. */
+    default void delivered(Answer answer, long sentAt) {}
+
     default void received(LeaderProcess leader, Message message) {}
 
     default void probed(LeaderProcess leader, Message.Probe probe) {}
+
+    default void probeArrived(int site, Message.Probe probe) {}
 
     default void told(LeaderProcess leader, int cell, Message.Gossip gossip) {}
 

@@ -1,0 +1,155 @@
+package dev.tollgate.ledger.usage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class MeterTest {
+    private static final List<Event> HISTORY = List.of(
+            new Event.Amend(1, hour(0), ClusterConfig.found(topology(0.25))),
+            admit("q1", "red", 1, 8 * 0.25 + 8 * 0.5),
+            new Event.Reject(
+                    3,
+                    hour(2),
+                    "q2",
+                    query("q2", "blue"),
+                    new Decision.Rejection(
+                            "q2", "congested", true, null, List.of(new Decision.Blocker("a>b", 2, 1)), "")),
+            new Event.Release(
+                    4,
+                    hour(3),
+                    "q1",
+                    Lease.State.COMPLETED,
+                    new Actual(null, 7200.0, Map.of("a>b", 7_500_000_000L, "x>y", 1L))),
+            new Event.Amend(5, hour(4), ClusterConfig.found(topology(1))),
+            admit("q3", "blue", 5, 8 * 1 + 8 * 0.5));
+
+    @Test
+    void sumsByTenantAndBillsEachLinkAtThePriceOfItsTime() {
+        Usage usage = usage(0, 6);
+        assertThat(usage.rows(Grouping.TENANT))
+                .containsExactly(
+                        new UsageRow(
+                                "tenant", "blue", null, 1, 1, 4, 16, 12, null, null, Map.of("congested", 1L), null),
+                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5));
+        assertThat(usage.rows(Grouping.LINK))
+                .containsExactly(
+                        new UsageRow("link", null, "a>b", 2, 1, 0, 16, 10, null, null, Map.of("congested", 1L), 7.5),
+                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null));
+        assertThat(usage.rows(Grouping.SITE))
+                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null));
+    }
+
+    @Test
+    void adjoiningRangesAddUpInEveryGrouping() {
+        for (Grouping by : Grouping.values()) {
+            assertThat(total(0, 6, by, UsageRow::usd)).isCloseTo(18, within(1e-9));
+            for (int cut = 1; cut < 6; cut++) {
+                for (ToDoubleFunction<UsageRow> figure : List.<ToDoubleFunction<UsageRow>>of(
+                        UsageRow::usd, UsageRow::coreHours, UsageRow::admitted, UsageRow::refused)) {
+                    assertThat(total(0, cut, by, figure) + total(cut, 6, by, figure))
+                            .isCloseTo(total(0, 6, by, figure), within(1e-9));
+                }
+            }
+        }
+    }
+
+    @Test
+    void theRowsOfTwoCellsAddUp() {
+        Usage both = usage(0, 2);
+        usage(2, 6).rows(Grouping.TENANT).forEach(both::add);
+        assertThat(both.rows(Grouping.TENANT)).isEqualTo(usage(0, 6).rows(Grouping.TENANT));
+    }
+
+    @Test
+    void aQueryOnSpareCountsWhereItRanForWhatItsHolderReports() {
+        Placement placement = new Placement(
+                List.of(
+                        new Placement.Part(0, 0.75, "a", List.of("a"), List.of("a")),
+                        new Placement.Part(0, 0.25, "b", List.of("a", "b"), List.of("b"))),
+                new Placement.Reserved(Map.of(), Map.of()),
+                0.5,
+                0,
+                new Placement.Deadline(1e5, 1, 60));
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        meter.add(HISTORY.get(0));
+        meter.add(new Event.Admit(2, hour(1), "q", query("q", "red"), new Decision.Admission("q", placement, 0, 1)));
+        meter.add(new Event.Release(3, hour(5), "q", Lease.State.COMPLETED, new Actual(null, null, null, 7200.0)));
+        Usage usage = new Usage();
+        meter.accounts()
+                .forEach((key, account) -> Optional.ofNullable(
+                                account.since(new Account(), key, 0, hour(6).toEpochMilli()))
+                        .ifPresent(usage::add));
+
+        assertThat(usage.rows(Grouping.TENANT))
+                .containsExactly(new UsageRow("tenant", "red", null, 1, 0, 0, 2, 0.5, 8.0, null, Map.of(), null));
+        assertThat(usage.rows(Grouping.SITE))
+                .containsExactly(
+                        new UsageRow("site", null, "a", 1, 0, 0, 2, 0.5, 6.0, null, Map.of(), null),
+                        new UsageRow("site", null, "b", 1, 0, 0, 0, 0, 2.0, null, Map.of(), null));
+        assertThat(usage.rows(Grouping.LINK))
+                .containsExactly(new UsageRow("link", null, "a>b", 1, 0, 0, 2, 0.5, null, null, Map.of(), null));
+    }
+
+    private static double total(int from, int to, Grouping by, ToDoubleFunction<UsageRow> figure) {
+        return usage(from, to).rows(by).stream().mapToDouble(figure).sum();
+    }
+
+    private static Usage usage(int from, int to) {
+        Map<Account.Key, Account> earlier = accountsAt(from);
+        Usage usage = new Usage();
+        accountsAt(to)
+                .forEach((key, account) -> Optional.ofNullable(account.since(
+                                earlier.getOrDefault(key, new Account()),
+                                key,
+                                hour(from).toEpochMilli(),
+                                hour(to).toEpochMilli()))
+                        .ifPresent(usage::add));
+        return usage;
+    }
+
+    private static Map<Account.Key, Account> accountsAt(int hour) {
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        HISTORY.stream().filter(event -> event.time().isBefore(hour(hour))).forEach(meter::add);
+        return meter.accounts();
+    }
+
+    private static Event admit(String id, String tenant, int hour, double usd) {
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "c", List.of("a", "b", "c"), List.of("c"))),
+                new Placement.Reserved(Map.of("c", 4000L), Map.of("a>b", 1L, "b>c", 1L)),
+                usd);
+        return new Event.Admit(0, hour(hour), id, query(id, tenant), new Decision.Admission(id, placement, 0, 1));
+    }
+
+    private static Query query(String id, String tenant) {
+        return Query.of(id, 60, List.of(Input.of(List.of("a"), 8, 4))).withTenant(tenant);
+    }
+
+    private static Topology topology(double firstUsdPerGb) {
+        return new Topology(
+                List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8)),
+                List.of(new Link("a", "b", 10, firstUsdPerGb, 5), new Link("b", "c", 10, 0.5, 5)));
+    }
+
+    private static Instant hour(int hour) {
+        return Instant.ofEpochSecond(3600L * hour);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tollgate.spark.relay;
+
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.settings.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
+
+/** Reads folders through a relay. It stands in for their own file system in one scan, so files keep their names. */
+public final class RelayFileSystem extends FileSystem {
+    private static final String FOLDER = "tollgate.folder.";
+    private static final String URL = "tollgate.url.";
+    private static final String TOKEN_FILE = "tollgate.token-file";
+    private static final String CA_FILE = "tollgate.ca-file";
+
+    private URI uri = URI.create("file:///");
+
+    /** The options of such a scan. A failed read must never pass for a missing or corrupt file, and be skipped. */
+    public static Map<String, String> options(Map<Folder, RelayClient> relays) {
+        Map<String, String> options =
+                new HashMap<>(Map.of("ignoreCorruptFiles", "false", "ignoreMissingFiles", "false"));
+        List<Folder> innermostFirst = relays.keySet().stream()
+                .sorted(Comparator.comparing(folder -> -folder.path().length()))
+                .toList();
+        relays.forEach((folder, relay) -> {
+            String scheme = folder.path().substring(0, folder.path().indexOf(':'));
+            options.put("fs." + scheme + ".impl", RelayFileSystem.class.getName());
+            options.put("fs." + scheme + ".impl.disable.cache", "true");
+            options.put(FOLDER + innermostFirst.indexOf(folder), folder.path());
+            options.put(URL + innermostFirst.indexOf(folder), relay.url());
+            options.compute(TOKEN_FILE, (key, none) -> relay.credentials().tokenFile());
+            options.compute(CA_FILE, (key, none) -> relay.credentials().caFile());
+        });
+        return options;
+    }
+
+    @Override
+    public void initialize(URI name, Configuration conf) throws IOException {
+        super.initialize(name, conf);
+        setConf(conf);
+        uri = name.resolve("/");
+    }
+
+    @Override
+    public URI getUri() {
+        return uri;
+    }
+
+    @Override
+    public FSDataInputStream open(Path file, int bufferSize) throws IOException {
+        RelayClient relay = relay(file);
+        return new FSDataInputStream(new RelayInputStream(relay, RelayInputStream.lengthOf(relay)));
+    }
+
+    @Override
+    public FileStatus getFileStatus(Path file) throws IOException {
+        return new FileStatus(RelayInputStream.lengthOf(relay(file)), false, 1, getDefaultBlockSize(file), 0, file);
+    }
+
+    @Override
+    public Path getWorkingDirectory() {
+        return new Path(uri);
+    }
+
+    @Override
+    public void setWorkingDirectory(Path folder) {}
+
+    @Override
+    public FileStatus[] listStatus(Path folder) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public FSDataOutputStream create(
+            Path file,
+            FsPermission permission,
+            boolean overwrite,
+            int buffer,
+            short copies,
+            long block,
+            Progressable progress)
+            throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public FSDataOutputStream append(Path file, int buffer, Progressable progress) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public boolean rename(Path from, Path to) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public boolean delete(Path file, boolean recursive) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public boolean mkdirs(Path folder, FsPermission permission) throws IOException {
+        throw onlyReads();
+    }
+
+    private RelayClient relay(Path file) throws IOException {
+        Configuration conf = getConf();
+        String path = Folder.normal(file);
+        for (int i = 0; conf.getRaw(FOLDER + i) != null; i++) {
+            String folder = conf.getRaw(FOLDER + i);
+            if (path.startsWith(folder)) {
+                return new RelayClient(conf.getRaw(URL + i), new Credentials(conf.get(TOKEN_FILE), conf.get(CA_FILE)))
+                        .at(path.substring(folder.length(), path.length() - 1));
+            }
+        }
+        throw new IOException(file + " is outside the scan's folders, so it has no admitted route.");
+    }
+
+    private static IOException onlyReads() {
+        return new IOException("A relay only reads files.");
+    }
+}

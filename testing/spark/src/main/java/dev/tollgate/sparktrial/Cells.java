@@ -1,0 +1,212 @@
+package dev.tollgate.sparktrial;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.count;
+import static org.apache.spark.sql.functions.lit;
+import static org.apache.spark.sql.functions.sum;
+import static org.apache.spark.sql.functions.udf;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Observation;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF0;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.storage.StorageLevel;
+import scala.concurrent.Await;
+import scala.concurrent.duration.Duration;
+
+/** What a notebook can do that SQL cannot. A {@link Driver} runs one on the rows of a statement. */
+enum Cells {
+    /** The sizes and sums of both halves, and how many rows they share. */
+    RANDOM_SPLIT {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            Dataset<Row>[] halves = spark.sql(sql).randomSplit(new double[] {0.5, 0.5}, 7);
+            return Stream.of(halves[0], halves[1], halves[0].intersect(halves[1]))
+                    .map(rows -> rows.agg(count("id"), sum("id")).first())
+                    .toList();
+        }
+    },
+
+    /** Each partition's number, as its task knows it, and its first ID. */
+    FIRST_OF_EACH_PARTITION {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            MapPartitionsFunction<Row, String> first =
+                    rows -> List.of(TaskContext.getPartitionId() + ": " + (rows.hasNext() ? rows.next() : "none"))
+                            .iterator();
+            return spark.sql(sql).mapPartitions(first, Encoders.STRING()).toDF().collectAsList();
+        }
+    },
+
+    /** The statement may call {@code token()}, which never gives the same value twice. */
+    WITH_TOKENS {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            UDF0<String> token = () -> UUID.randomUUID().toString();
+            spark.udf().register("token", udf(token, DataTypes.StringType).asNondeterministic());
+            return spark.sql(sql).collectAsList();
+        }
+    },
+
+    OBSERVE {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            Observation seen = new Observation();
+            long groups = spark.sql(sql)
+                    .observe(seen, count(lit(1)).as("rows"), sum("id").as("ids"))
+                    .groupBy("carrier")
+                    .count()
+                    .collectAsList()
+                    .size();
+            try {
+                return List.of(RowFactory.create(groups, Await.result(seen.future(), Duration.apply("30s"))));
+            } catch (InterruptedException | TimeoutException never) {
+                throw new IllegalStateException("The observation never came.", never);
+            }
+        }
+    },
+
+    /** Writes a folder for each carrier, from a cache that is already in that order. */
+    WRITE_SORTED_CACHE {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            String folder = spark.conf().get(FOLDER) + "/" + UUID.randomUUID();
+            Dataset<Row> sorted = spark.sql(sql).sortWithinPartitions("carrier").cache();
+            sorted.write().partitionBy("carrier").parquet(folder);
+            return spark.read()
+                    .parquet(folder)
+                    .groupBy("carrier")
+                    .agg(sum("id"))
+                    .orderBy(col("carrier"))
+                    .collectAsList();
+        }
+    },
+
+    CACHE_TWO_COPIES {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            return spark.sql(sql).persist(StorageLevel.MEMORY_ONLY_2()).collectAsList();
+        }
+    },
+
+    OVERWRITE_SAVED_TABLE {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            spark.sql(sql).write().mode("overwrite").partitionBy("carrier").saveAsTable("mine.saved");
+            return List.of();
+        }
+    },
+
+    /** To a folder that must not exist yet. */
+    WRITE_NEW_FOLDER {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            spark.sql(sql).write().parquet(spark.conf().get(FOLDER) + "/new");
+            return List.of();
+        }
+    },
+
+    OVERWRITE_BY_JDBC {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            spark.sql(sql).write().mode("overwrite").jdbc("jdbc:none:", "t", new java.util.Properties());
+            return List.of();
+        }
+    },
+
+    /** This and the next four take a path in place of a statement. */
+    LOAD_ORC {
+        @Override
+        List<Row> run(SparkSession spark, String path) {
+            return spark.read().orc(path).groupBy().count().collectAsList();
+        }
+    },
+
+    TEXT_FILE {
+        @Override
+        List<Row> run(SparkSession spark, String path) {
+            return List.of(
+                    RowFactory.create(context(spark).textFile(path).distinct().count()));
+        }
+    },
+
+    BINARY_FILES {
+        @Override
+        List<Row> run(SparkSession spark, String path) {
+            return List.of(RowFactory.create(context(spark)
+                    .binaryFiles(path)
+                    .map(file -> file._2().toArray().length)
+                    .reduce(Integer::sum)));
+        }
+    },
+
+    NEW_HADOOP_FILE {
+        @Override
+        List<Row> run(SparkSession spark, String path) {
+            JavaSparkContext context = context(spark);
+            return List.of(RowFactory.create(context.newAPIHadoopFile(
+                            path, TextInputFormat.class, LongWritable.class, Text.class, context.hadoopConfiguration())
+                    .count()));
+        }
+    },
+
+    TEXT_FILE_AS_TABLE {
+        @Override
+        List<Row> run(SparkSession spark, String path) {
+            return spark.createDataset(context(spark).textFile(path).rdd(), Encoders.STRING())
+                    .agg(sum("value"))
+                    .collectAsList();
+        }
+    },
+
+    IN_A_GROUP {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            spark.sparkContext().setJobGroup(name(), sql, false);
+            return List.of(RowFactory.create(spark.sql(sql).collectAsList().size()));
+        }
+    },
+
+    CANCEL_THE_GROUP {
+        @Override
+        List<Row> run(SparkSession spark, String none) {
+            spark.sparkContext().cancelJobGroup(IN_A_GROUP.name());
+            return List.of();
+        }
+    };
+
+    /** The setting that names where cells may write. */
+    static final String FOLDER = "spark.trial.folder";
+
+    static final String PREFIX = "cell ";
+
+    abstract List<Row> run(SparkSession spark, String sql);
+
+    /** What to send to a driver. */
+    String of(String sql) {
+        return PREFIX + name() + " " + sql;
+    }
+
+    private static JavaSparkContext context(SparkSession spark) {
+        return JavaSparkContext.fromSparkContext(spark.sparkContext());
+    }
+
+    static List<Row> answer(SparkSession spark, String request) {
+        String[] words = request.split(" ", 3);
+        return valueOf(words[1]).run(spark, words[2]);
+    }
+}
