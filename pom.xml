@@ -28,6 +28,8 @@
     <module>tools/audit</module>
     <module>tools/replay</module>
     <module>tools/deploy</module>
+    <module>testing/ports</module>
+    <module>testing/support</module>
     <module>testing/simulation</module>
     <module>testing/testbed</module>
     <module>testing/benchmarks</module>
@@ -43,6 +45,8 @@
     <!-- Test classes that run side by side, for each core: 4 and 6 on 32 cores, and one at a time on a small machine. -->
     <tests.forks>0.125C</tests.forks>
     <clusterTests.forks>0.19C</clusterTests.forks>
+    <!-- Tests of open bugs are expected to fail, and testing/bugs/run runs them. -->
+    <excludedGroups>known-bug</excludedGroups>
     <!-- Records that carry arrays do so for speed, and nothing compares them. -->
     <errorprone.flags>-XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF</errorprone.flags>
   </properties>
@@ -178,6 +182,8 @@
               jqwik.database =
               jqwik.reporting.onlyfailures = true
               jqwik.seeds.whenfixed = ALLOW
+              junit.jupiter.execution.timeout.default = 15 m
+              junit.jupiter.execution.timeout.threaddump.enabled = true
             </configurationParameters>
           </properties>
         </configuration>
@@ -190,7 +196,11 @@
           <forkCount>${clusterTests.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
-            <configurationParameters>jqwik.database =</configurationParameters>
+            <configurationParameters>
+              jqwik.database =
+              junit.jupiter.execution.timeout.default = 15 m
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
           </properties>
           <systemPropertyVariables>
             <tollgate.home>${maven.multiModuleProjectDirectory}</tollgate.home>
@@ -247,6 +257,31 @@
       </activation>
       <build>
         <plugins>
+          <plugin>
+            <!-- Classes from a quick build would count as up to date, and so escape the checks. -->
+            <artifactId>maven-clean-plugin</artifactId>
+            <version>3.2.0</version>
+            <executions>
+              <execution>
+                <id>unchecked-classes</id>
+                <phase>initialize</phase>
+                <goals>
+                  <goal>clean</goal>
+                </goals>
+                <configuration>
+                  <excludeDefaultDirectories>true</excludeDefaultDirectories>
+                  <filesets>
+                    <fileset>
+                      <directory>${project.build.outputDirectory}</directory>
+                    </fileset>
+                    <fileset>
+                      <directory>${project.build.testOutputDirectory}</directory>
+                    </fileset>
+                  </filesets>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>

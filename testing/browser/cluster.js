@@ -3,7 +3,6 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -11,13 +10,18 @@ import { fileURLToPath } from "node:url";
 const TOLLGATE = fileURLToPath(new URL("../../bin/tollgate", import.meta.url));
 const ENVIRONMENT = { ...process.env, TOLLGATE_JAVA_OPTIONS: "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC" };
 
-/** @returns {Promise<number>} */
+const CLAIM = fileURLToPath(new URL("../ports/claim", import.meta.url));
+const PORTS_OF_A_HOST = 32;
+
+/**
+ * The first of a host's ports, which are held until this process ends.
+ * @returns {Promise<number>}
+ */
 async function freePort() {
-  const server = createServer().listen(0, "127.0.1.1");
-  await once(server, "listening");
-  const { port } = server.address();
-  server.close();
-  return port;
+  const holder = spawn(CLAIM, [`${PORTS_OF_A_HOST}`], { stdio: ["pipe", "pipe", "inherit"] });
+  const [first] = await once(holder.stdout, "data");
+  for (const handle of [holder, holder.stdin, holder.stdout]) handle.unref();
+  return Number(first);
 }
 
 export class Cluster {

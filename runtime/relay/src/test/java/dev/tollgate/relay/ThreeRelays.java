@@ -10,6 +10,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
@@ -19,9 +20,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Real relays at a, b and c, with TLS, and a scripted cluster that takes one token. */
 final class ThreeRelays implements AutoCloseable {
@@ -57,7 +54,8 @@ final class ThreeRelays implements AutoCloseable {
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
-        SITES.forEach(site -> listens.put(site, new NodeConfig.Listen(free(), free(), null, free())));
+        SITES.forEach(site -> listens.put(
+                site, new NodeConfig.Listen(Ports.freeAddress(), Ports.freeAddress(), null, Ports.freeAddress())));
         for (String site : SITES) {
             List<NodeConfig.Peer> peers = new ArrayList<>();
             listens.forEach((other, listen) -> peers.add(new NodeConfig.Peer(
@@ -141,16 +139,6 @@ final class ThreeRelays implements AutoCloseable {
                 Files.writeString(root.resolve("node.key"), node.getPrivateKeyPEM())
                         .toString(),
                 "unused");
-    }
-
-    /** Below the range from which the system picks, so that no connection takes it before its relay does. */
-    private static String free() {
-        int port = ThreadLocalRandom.current().nextInt(3_000, 10_000);
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        } catch (IOException taken) {
-            return free();
-        }
     }
 
     @Override

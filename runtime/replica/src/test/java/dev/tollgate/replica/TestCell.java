@@ -8,14 +8,13 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -109,22 +107,10 @@ final class TestCell implements AutoCloseable {
 
     /** Gives a replica a new address. */
     void move(int replica) throws IOException {
-        ports[replica] = freePort();
+        ports[replica] = Ports.free();
         for (Relay[] from : relays) {
             IOUtils.cleanup(null, from[replica]);
             from[replica] = new Relay(ports[replica], delayMs);
-        }
-    }
-
-    /** Below the range from which the system picks, so that no connection takes it while its replica is down. */
-    private static int freePort() {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (IOException taken) {
-                Thread.onSpinWait();
-            }
         }
     }
 

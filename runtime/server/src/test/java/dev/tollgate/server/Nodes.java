@@ -6,14 +6,13 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Nodes in this process, on real sockets, at two sites that each have a cell: fra in eu, and iad in us. */
 final class Nodes implements AutoCloseable {
@@ -33,7 +31,6 @@ final class Nodes implements AutoCloseable {
 
     private static final List<Cell> CELLS =
             List.of(new Cell("eu", List.of("fra"), List.of("fra")), new Cell("us", List.of("iad"), List.of("iad")));
-    private static final Set<Integer> TAKEN_PORTS = new HashSet<>();
 
     private final Path folder;
     private final Set<String> founded = new HashSet<>();
@@ -47,18 +44,18 @@ final class Nodes implements AutoCloseable {
     }
 
     Nodes agent(String name, String site) {
-        String mesh = freeAddress();
+        String mesh = Ports.freeAddress();
         return declare(new Peer(name, Role.AGENT, site, null, mesh, null, mesh));
     }
 
     Nodes replica(String name, String site, String cell) {
-        return declare(new Peer(name, Role.REPLICA, site, cell, freeAddress(), freeAddress(), null));
+        return declare(new Peer(name, Role.REPLICA, site, cell, Ports.freeAddress(), Ports.freeAddress(), null));
     }
 
     /** Adds or replaces a node in the files that are written from now on. */
     Nodes declare(Peer peer) {
         peers.put(peer.name(), peer);
-        httpAddresses.computeIfAbsent(peer.name(), name -> freeAddress());
+        httpAddresses.computeIfAbsent(peer.name(), name -> Ports.freeAddress());
         return this;
     }
 
@@ -124,20 +121,6 @@ final class Nodes implements AutoCloseable {
     static void await(Callable<Boolean> condition) throws Exception {
         while (!condition.call()) {
             Thread.sleep(25);
-        }
-    }
-
-    /** From below the range of outgoing connections, which could otherwise take a port before its node starts. */
-    static synchronized String freeAddress() {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(26_000, 32_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                if (TAKEN_PORTS.add(port)) {
-                    return "127.0.0.1:" + socket.getLocalPort();
-                }
-            } catch (IOException inUse) {
-                TAKEN_PORTS.add(port);
-            }
         }
     }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.server.Calls.Reply;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.NodeConfig.Peer;
@@ -134,7 +135,7 @@ class RoutingTest {
     void aCrossingNeverGoesAroundItsLink() throws Exception {
         nodes.start(second, "iad-1");
         Peer direct = nodes.peer("iad-1");
-        nodes.declare(new Peer("iad-1", Role.AGENT, "iad", null, direct.mesh(), null, Nodes.freeAddress()));
+        nodes.declare(new Peer("iad-1", Role.AGENT, "iad", null, direct.mesh(), null, Ports.freeAddress()));
         nodes.stop("fra");
         nodes.start(second, "fra");
         assertThat(provesLink(1)).isFalse();

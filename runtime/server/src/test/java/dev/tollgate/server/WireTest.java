@@ -4,10 +4,11 @@ import static dev.tollgate.server.Calls.op;
 import static dev.tollgate.server.Calls.ops;
 import static dev.tollgate.server.Calls.query;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ports.Ports;
+import dev.tollgate.testing.Programs;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -103,8 +104,8 @@ class WireTest {
 
     @Test
     void behindADefaultNginxAQuickResultDoesNotWaitForASlowOne(@TempDir Path folder) throws Exception {
-        assumeTrue(Files.isExecutable(NGINX), "nginx is not installed");
-        String address = Nodes.freeAddress();
+        Programs.require(Files.isExecutable(NGINX), "nginx");
+        String address = Ports.freeAddress();
         Files.writeString(folder.resolve("nginx.conf"), """
                 daemon off; master_process off; pid nginx.pid; events {}
                 http {

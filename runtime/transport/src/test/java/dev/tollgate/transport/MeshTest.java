@@ -3,10 +3,10 @@ package dev.tollgate.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.ports.Ports;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.threadchecker.BlockedThreadChecker;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -40,7 +40,7 @@ class MeshTest {
 
     @Test
     void messagesOfAnySizeArriveInOrderAndRepliesComeBack() throws Exception {
-        String address = freeAddress();
+        String address = Ports.freeAddress();
         listenAndEcho(loops, address);
         for (int number = 0; number < 20_000; number++) {
             assertThat(mesh.to(address).send(note(number))).isTrue();
@@ -52,7 +52,7 @@ class MeshTest {
 
     @Test
     void aBacklogOnOneConnectionLetsItsLoopDoOtherWork() throws Exception {
-        String address = freeAddress();
+        String address = Ports.freeAddress();
         AtomicInteger inThisTurn = new AtomicInteger();
         BlockingQueue<Integer> placesInTurn = new LinkedBlockingQueue<>();
         Mesh.Receiver<Note> slow = (note, from) -> {
@@ -73,7 +73,7 @@ class MeshTest {
 
     @Test
     void aPeerThatComesBackIsDialledAgain() throws Exception {
-        String address = freeAddress();
+        String address = Ports.freeAddress();
         Connection<Note> first;
         try (EventLoops peer = new EventLoops()) {
             listenAndEcho(peer, address);
@@ -90,7 +90,7 @@ class MeshTest {
 
     @Test
     void aHostThatGetsANewAddressInTheHostsFileIsFoundAgain(@TempDir Path folder) throws Exception {
-        int port = Address.parse(freeAddress()).port();
+        int port = Address.parse(Ports.freeAddress()).port();
         Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.2 moving.test\n");
         System.setProperty("jdk.net.hosts.file", hosts.toString());
         try (EventLoops own = new EventLoops()) {
@@ -154,7 +154,7 @@ class MeshTest {
 
     @Test
     void aQuietButLivePeerIsKept() throws Exception {
-        String address = freeAddress();
+        String address = Ports.freeAddress();
         new Mesh<>(loops, null, Note.class, (note, from) -> {}).listen(Address.parse(address));
         Connection<Note> connection = mesh.to(address);
         connection.send(note(1));
@@ -169,10 +169,10 @@ class MeshTest {
 
     @Test
     void oneLiveAddressAmongDeadOnesGetsEveryMessageOnce() throws Exception {
-        String live = freeAddress();
+        String live = Ports.freeAddress();
         listenAndEcho(loops, live);
         try (ServerSocket blackHole = loopbackSocket()) {
-            List<String> addresses = List.of(freeAddress(), "127.0.0.1:" + blackHole.getLocalPort(), live);
+            List<String> addresses = List.of(Ports.freeAddress(), "127.0.0.1:" + blackHole.getLocalPort(), live);
             for (int number = 0; number < 20; number++) {
                 mesh.sendToAny(addresses, note(number));
                 assertThat(echoes.take()).isEqualTo(note(number));
@@ -183,7 +183,7 @@ class MeshTest {
 
     @Test
     void aClientThatSpeaksHttpIsTurnedAway() throws Exception {
-        String address = freeAddress();
+        String address = Ports.freeAddress();
         listenAndEcho(loops, address);
         try (Socket client = new Socket(
                 InetAddress.getLoopbackAddress(), Address.parse(address).port())) {
@@ -202,14 +202,6 @@ class MeshTest {
 
     private static ServerSocket loopbackSocket() throws IOException {
         return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    }
-
-    private static String freeAddress() {
-        try (ServerSocket socket = loopbackSocket()) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        } catch (IOException fault) {
-            throw new UncheckedIOException(fault);
-        }
     }
 
     private static void await(BooleanSupplier condition) throws InterruptedException {

@@ -2,7 +2,6 @@ package dev.tollgate.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
@@ -25,8 +24,9 @@ import dev.tollgate.peer.decider.Decider;
 import dev.tollgate.peer.decider.DeciderSettings;
 import dev.tollgate.peer.rig.Children;
 import dev.tollgate.peer.rig.EtcdCluster;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.Poll;
-import dev.tollgate.testbed.cluster.Ports;
+import dev.tollgate.testing.Programs;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,10 +60,10 @@ class DecidersIT {
     @BeforeEach
     void start(@TempDir Path dir) throws Exception {
         children = new Children(dir);
-        assumeTrue(
+        Programs.require(
                 Stream.of(System.getenv("PATH").split(File.pathSeparator))
                         .anyMatch(folder -> Files.isExecutable(Path.of(folder, "etcd"))),
-                "etcd is not on the PATH");
+                "etcd");
         int port = Ports.freeRange(2);
         etcd = "127.0.0.1:" + port;
         String peers = "127.0.0.1:" + (port + 1);

@@ -108,7 +108,7 @@ class ClientCommandsIT {
         List<ProcessHandle> family = run.process.descendants().toList();
         try {
             run.process.destroyForcibly();
-            Poll.until(Duration.ofSeconds(30), () -> state("killed@a") == Lease.State.EXPIRED);
+            Poll.await(Duration.ofSeconds(30), () -> state("killed@a") == Lease.State.EXPIRED);
             assertChildIsGone("killed@a");
         } finally {
             family.forEach(ProcessHandle::destroyForcibly);
@@ -135,7 +135,7 @@ class ClientCommandsIT {
             cluster.resume("b-agent-1");
         }
         Query atB = Query.of("probe@a", 1, List.of(Input.of(List.of("b"), 1, 1)));
-        Poll.until(Duration.ofSeconds(30), () -> client.quote(atB) instanceof Decision.Admission);
+        Poll.await(Duration.ofSeconds(30), () -> client.quote(atB) instanceof Decision.Admission);
     }
 
     @Test
@@ -197,7 +197,7 @@ class ClientCommandsIT {
     private static Launch startStubborn(String id) throws Exception {
         Launch run = tollgate("run", query(id, 1), "--", "sh", "-c", STUBBORN);
         run.awaitOutput("started");
-        Poll.until(Duration.ofSeconds(30), () -> Files.exists(folder.resolve(id + ".alive")));
+        Poll.await(Duration.ofSeconds(30), () -> Files.exists(folder.resolve(id + ".alive")));
         return run;
     }
 

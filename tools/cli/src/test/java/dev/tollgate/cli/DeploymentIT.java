@@ -10,7 +10,7 @@ import dev.tollgate.deploy.Folders;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Topology;
-import dev.tollgate.testbed.cluster.Ports;
+import dev.tollgate.ports.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

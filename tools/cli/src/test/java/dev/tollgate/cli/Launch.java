@@ -84,7 +84,7 @@ final class Launch implements AutoCloseable {
     }
 
     void awaitOutput(String text) throws IOException, InterruptedException {
-        Poll.until(Duration.ofMinutes(3), () -> output().contains(text) || !process.isAlive());
+        Poll.await(Duration.ofMinutes(3), () -> output().contains(text) || !process.isAlive());
         assertThat(output()).contains(text);
     }
 

@@ -167,7 +167,7 @@ class LocalClusterIT {
             assertThat(processesIn(folder)).hasSizeGreaterThan(20);
             demo.process.destroyForcibly();
         }
-        Poll.until(Duration.ofMinutes(1), () -> processesIn(folder).isEmpty());
+        Poll.await(Duration.ofMinutes(1), () -> processesIn(folder).isEmpty());
         assertThat(processesIn(folder)).isEmpty();
     }
 

@@ -62,7 +62,7 @@ class LostCellIT {
     private void assertStopped(Node replica, String why) throws IOException, InterruptedException {
         HttpRequest health =
                 HttpRequest.newBuilder(URI.create(replica.url() + "/health")).build();
-        Poll.until(Duration.ofMinutes(1), () -> {
+        Poll.await(Duration.ofMinutes(1), () -> {
             HttpResponse<String> response = send(health);
             return response.statusCode() == 200 || response.body().contains(why);
         });

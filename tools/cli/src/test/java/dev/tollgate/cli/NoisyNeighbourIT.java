@@ -74,11 +74,13 @@ class NoisyNeighbourIT {
         List<CompletableFuture<HttpResponse<String>>> flood = new ArrayList<>();
         List<CompletableFuture<HttpResponse<String>>> light = new ArrayList<>();
         Queue<Long> waitsMs = new ConcurrentLinkedQueue<>();
-        for (int step = 0; step < 100; step++) {
-            int first = 20 * step;
-            flood.add(batch(IntStream.range(first, first + 20)
+        // However quick the planner is, the flood grows until it is more than the cell can plan.
+        for (int step = 0, first = 0; step < 100 || (step < 500 && !wasShed(flood)); step++) {
+            int size = 20 * (1 + step / 100);
+            flood.add(batch(IntStream.range(first, first + size)
                     .mapToObj(i -> wide("wide" + i, random))
                     .toList()));
+            first += size;
             flood.add(send("POST", "/v1/quote", wide("quote", random)));
             long sentAt = System.nanoTime();
             light.add(submit(small("light" + step, "light"))
@@ -103,7 +105,7 @@ class NoisyNeighbourIT {
         assertThat(submit(large.withValue(1e9).withMaxWaitS(60)).join().body()).contains("\"admit\"");
         Query patient = large.withMaxWaitS(600);
         int[] sent = {0};
-        Poll.until(Duration.ofMinutes(2), () -> {
+        Poll.await(Duration.ofMinutes(2), () -> {
             CompletableFuture<?> unused = batch(IntStream.range(0, 2000)
                     .mapToObj(i -> patient.withId("wait" + sent[0]++))
                     .toList());
@@ -117,6 +119,10 @@ class NoisyNeighbourIT {
         assertThat(submit(small("prompt", "other")).join().statusCode()).isEqualTo(200);
         assertThat(submit(small("patient", "other").withMaxWaitS(60)).join().statusCode())
                 .isEqualTo(200);
+    }
+
+    private static boolean wasShed(List<CompletableFuture<HttpResponse<String>>> flood) {
+        return flood.stream().anyMatch(one -> one.isDone() && one.join().body().contains("429"));
     }
 
     private static Query small(String id, String tenant) {

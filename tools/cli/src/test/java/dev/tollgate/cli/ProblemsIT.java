@@ -86,7 +86,7 @@ class ProblemsIT {
         awaitProblems("link_unreachable a>c", "replica_silent " + follower);
         assertThat(tollgate("status").expect(0))
                 .contains("The link a>c is cut", follower + " does not answer", "2 of 3");
-        Poll.until(Duration.ofSeconds(60), () -> get("/v1/activity").toString().contains("a>c"));
+        Poll.await(Duration.ofSeconds(60), () -> get("/v1/activity").toString().contains("a>c"));
 
         cluster.restart(follower);
         cluster.wan().heal();
@@ -139,7 +139,7 @@ class ProblemsIT {
                 .doesNotContain("own@d");
         cluster.wan().heal();
         awaitView(view -> view.get("problems").size() == 1);
-        Poll.until(
+        Poll.await(
                 Duration.ofSeconds(60),
                 () -> get("/v1/activity")
                         .get("incidents")

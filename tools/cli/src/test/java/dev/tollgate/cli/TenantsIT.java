@@ -146,7 +146,7 @@ class TenantsIT {
     void aLostCellsQuotaIsNamedAndLiftingItIsTheCure() throws Exception {
         assertThat(tollgate("topology", "show").expect(0)).containsPattern("etl +max_cores +20 cores .* east");
         cluster.kill("east-replica-1", "east-replica-2", "east-replica-3");
-        Poll.until(
+        Poll.await(
                 Duration.ofSeconds(60),
                 () -> tollgate("fence", "east", "--stopped-for-good").process.waitFor() == 0);
         assertThat(tollgate("fence", "east").expect(0)).contains("cores:etl belongs to east", "east is fenced");

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Topology;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -133,15 +133,9 @@ final class TrinoRig implements AutoCloseable {
         launches.forEach(launch -> launch.process.onExit().join());
     }
 
-    private void pickPorts() throws IOException {
-        List<ServerSocket> taken = new ArrayList<>();
+    private void pickPorts() {
         for (String port : List.of("8443", "8080", "8081", "8082", "7450", "5432")) {
-            ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-            taken.add(socket);
-            ports.put(port, String.valueOf(socket.getLocalPort()));
-        }
-        for (ServerSocket socket : taken) {
-            socket.close();
+            ports.put(port, String.valueOf(Ports.free()));
         }
     }
 

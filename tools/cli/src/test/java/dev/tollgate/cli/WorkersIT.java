@@ -126,7 +126,7 @@ class WorkersIT {
     }
 
     private static void awaitHealthy(long millicores) throws Exception {
-        Poll.until(Duration.ofMinutes(1), () -> siteA().healthy() == millicores && siteA().reachable());
+        Poll.await(Duration.ofMinutes(1), () -> siteA().healthy() == millicores && siteA().reachable());
         assertThat(siteA().healthy()).isEqualTo(millicores);
     }
 

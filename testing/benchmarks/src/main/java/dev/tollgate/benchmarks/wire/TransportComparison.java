@@ -3,11 +3,9 @@ package dev.tollgate.benchmarks.wire;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.server.routing.Envelope;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,7 +60,7 @@ public final class TransportComparison {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         Semaphore free = new Semaphore(window);
         long best = Long.MAX_VALUE;
-        int port = freePort();
+        int port = Ports.free();
         try (Line line = maker.open(port, port, message -> {}, message -> free.release())) {
             for (int round = 0; round < ROUNDS; round++) {
                 long start = system.getProcessCpuTime();
@@ -80,7 +78,7 @@ public final class TransportComparison {
 
     private static long millisToSeeACut(Line.Maker maker) throws Exception {
         CountDownLatch echoed = new CountDownLatch(1);
-        int port = freePort();
+        int port = Ports.free();
         try (Wire wire = new Wire(port);
                 Line line = maker.open(port, wire.port(), message -> {}, message -> echoed.countDown())) {
             line.send(PROBE);
@@ -99,19 +97,13 @@ public final class TransportComparison {
 
     private static boolean crossesOneWay(Line.Maker maker) throws Exception {
         CountDownLatch arrived = new CountDownLatch(1);
-        int port = freePort();
+        int port = Ports.free();
         try (Wire wire = new Wire(port)) {
             wire.carriesBack = false;
             try (Line line = maker.open(port, wire.port(), message -> arrived.countDown(), message -> {})) {
                 line.send(PROBE);
                 return arrived.await(5, TimeUnit.SECONDS);
             }
-        }
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.cluster;
 
+import com.google.errorprone.annotations.CheckReturnValue;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -15,7 +16,15 @@ public final class Poll {
 
     private Poll() {}
 
+    /** Throws unless the condition comes to hold within the limit. */
+    public static void await(Duration limit, Condition condition) throws IOException, InterruptedException {
+        if (!until(limit, condition)) {
+            throw new IllegalStateException("gave up waiting after " + limit.toSeconds() + " s");
+        }
+    }
+
     /** Returns whether the condition came to hold within the limit. */
+    @CheckReturnValue
     public static boolean until(Duration limit, Condition condition) throws IOException, InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
         for (long pause = SHORTEST_PAUSE_MS; !condition.holds(); pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {

@@ -9,6 +9,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,15 +93,13 @@ final class Setup {
         return writeFiles(keepingPorts(before, plan));
     }
 
-    /** New nodes get the next ports that are free. Another program may have taken those right after the cluster's. */
+    /** New nodes get the next ports if they are free. Another program may have taken those right after the cluster's. */
     private Plan keepingPorts(Plan before, Plan after) {
         Map<String, Integer> ports = new LinkedHashMap<>(wiring(before).firstPorts());
         int next = Math.max(before.basePort() + wiring(after).portCount(), Collections.max(ports.values()) + 3);
         for (Member member : after.members()) {
             if (!ports.containsKey(member.name())) {
-                while (Ports.firstTaken(next, Wiring.portsOf(member)).isPresent()) {
-                    next++;
-                }
+                next = Ports.following(next, Wiring.portsOf(member));
                 ports.put(member.name(), next);
                 next += Wiring.portsOf(member);
             }
@@ -108,12 +107,11 @@ final class Setup {
         return after.pinning(ports);
     }
 
-    private Plan withFreePorts(Plan plan, Options options) throws IOException {
+    private Plan withFreePorts(Plan plan, Options options) {
         int count = wiring(plan.at(FIRST_PORT)).portCount();
         int base = plan.basePort();
         if (options.basePort() == null) {
-            boolean usable =
-                    base != Plan.NO_PORT && Ports.firstTaken(base, count).isEmpty();
+            boolean usable = base != Plan.NO_PORT && Ports.reclaim(base, count);
             return usable ? plan : plan.at(Ports.freeRange(count));
         }
         if (base < FIRST_PORT || base > LAST_PORT + 1 - count) {

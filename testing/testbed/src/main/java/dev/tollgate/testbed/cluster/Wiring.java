@@ -3,6 +3,7 @@ package dev.tollgate.testbed.cluster;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.Estate;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.wan.Gate;
 import dev.tollgate.testbed.wan.WanAddresses;
 import dev.tollgate.testbed.wan.WanConfig;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives every node its ports, and every site the gates by which it reaches the nodes of other sites. */
 final class Wiring {
     /** Linux has all of 127/8 on loopback, so a gate needs no port of its own. macOS has only 127.0.0.1. */
-    static final boolean MANY_LOOPBACK_HOSTS = Ports.free("127.1.0.1", 0);
+    static final boolean MANY_LOOPBACK_HOSTS = Ports.canListen("127.1.0.1", 0);
 
     private final Plan plan;
     private final Estate estate;

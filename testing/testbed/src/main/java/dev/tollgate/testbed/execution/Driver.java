@@ -118,7 +118,7 @@ public final class Driver implements Runner, AutoCloseable {
 
     private void muster() throws IOException {
         try {
-            Poll.until(
+            boolean unused = Poll.until(
                     MUSTER, () -> onLoop(pool::usableCount) == floor.workers().size());
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();

@@ -106,7 +106,7 @@ final class Aftermath {
     private static <T> int untilEach(List<T> items, Function<T, CompletableFuture<Boolean>> call)
             throws IOException, InterruptedException {
         List<T> left = new ArrayList<>(items);
-        Poll.until(Stage.EVENTUALLY, () -> {
+        boolean unused = Poll.until(Stage.EVENTUALLY, () -> {
             for (int end = left.size(); end > 0; end -= CALLS_AT_ONCE) {
                 List<T> some = left.subList(Math.max(0, end - CALLS_AT_ONCE), end);
                 var answers = some.stream().map(call).toList().iterator();

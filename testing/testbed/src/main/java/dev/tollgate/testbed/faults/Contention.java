@@ -32,7 +32,7 @@ final class Contention {
         Resource link = Collections.min(stage.links(), Comparator.comparingDouble(Resource::usdPerGb));
         for (double value : new double[] {Crowd.PRICELESS, 1}) {
             for (double spreadS : new double[] {0, 1}) {
-                Poll.until(
+                Poll.await(
                         Stage.EVENTUALLY,
                         () -> stage.capacity().cells().stream().allMatch(cell -> cell.live() == 0));
                 stage.pass(2);
@@ -106,7 +106,7 @@ final class Contention {
         new Aftermath(stage).takeEverything();
         // Against the operator's word, and so only now that no client asks it anything: the audit needs its history.
         death.repair();
-        Poll.until(Stage.EVENTUALLY, () -> allReleased(stage, lost));
+        Poll.await(Stage.EVENTUALLY, () -> allReleased(stage, lost));
     }
 
     static boolean allReleased(Stage stage, Cell cell) {

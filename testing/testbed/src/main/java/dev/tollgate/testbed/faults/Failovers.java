@@ -207,7 +207,7 @@ final class Failovers {
     }
 
     private static void awaitPreferredLeader(Stage stage, Cell cell) throws IOException, InterruptedException {
-        Poll.until(
+        Poll.await(
                 Stage.EVENTUALLY,
                 () -> stage.leader(cell).site().equals(cell.replicaSites().get(0)));
     }

@@ -126,7 +126,7 @@ final class Stage {
     /** The cell's replicas, with the one that leads now first. */
     List<Node> leaderFirst(Cell cell) throws IOException, InterruptedException {
         String[] leader = new String[1];
-        Poll.until(EVENTUALLY, () -> {
+        Poll.await(EVENTUALLY, () -> {
             leader[0] = capacity().cells().get(estate.cellIndex(cell.name())).leader();
             return leader[0] != null;
         });

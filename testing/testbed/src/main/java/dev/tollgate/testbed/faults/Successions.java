@@ -49,7 +49,7 @@ final class Successions {
         Fault blackout = stage.saboteur.kill(stage.nodes());
         swapDisks(stage, cell);
         blackout.repair();
-        Poll.until(Stage.EVENTUALLY, () -> stage.capacity().cells().get(0).reachable());
+        Poll.await(Stage.EVENTUALLY, () -> stage.capacity().cells().get(0).reachable());
         stage.pass(10);
         int status = statusOf(() -> await(stage.crowd.clientOf(later.id()).get(later.id())));
         stage.verdict.require(status != 200, "on old disks, " + cell.name() + " gives no answer");
@@ -101,7 +101,7 @@ final class Successions {
         stage.drain();
         // Only for the audit, which needs its history.
         death.repair();
-        Poll.until(Stage.EVENTUALLY, () -> Contention.allReleased(stage, lost));
+        Poll.await(Stage.EVENTUALLY, () -> Contention.allReleased(stage, lost));
     }
 
     /** The new cell takes a site that is in use as it is founded, and hands it on while leaders die. */

@@ -6,7 +6,7 @@ import dev.tollgate.deploy.Hosts;
 import dev.tollgate.deploy.Kit;
 import dev.tollgate.deploy.Seat;
 import dev.tollgate.deploy.layout.Founding;
-import dev.tollgate.testbed.cluster.Ports;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;

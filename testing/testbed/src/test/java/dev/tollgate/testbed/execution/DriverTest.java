@@ -6,8 +6,8 @@ import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.Poll;
-import dev.tollgate.testbed.cluster.Ports;
 import dev.tollgate.testbed.load.ExecutionReport;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Listen;
@@ -110,7 +110,7 @@ class DriverTest {
     @Test
     void workStopsWhenTheDriverDies() throws Exception {
         var unused = run(Chain.query(1, 200, 200), () -> Duration.ofHours(1));
-        Poll.until(Duration.ofSeconds(30), () -> link.bytes.get() > 0);
+        Poll.await(Duration.ofSeconds(30), () -> link.bytes.get() > 0);
         driver.close();
         assertStreamStops();
     }
@@ -118,7 +118,7 @@ class DriverTest {
     @Test
     void aLostWorkerFailsItsQueries() throws Exception {
         CompletableFuture<?> work = run(Chain.query(1, 200, 200));
-        Poll.until(Duration.ofSeconds(30), () -> link.bytes.get() > 0);
+        Poll.await(Duration.ofSeconds(30), () -> link.bytes.get() > 0);
         workers.get(2).close();
         assertThat(work).failsWithin(Duration.ofSeconds(30));
         assertStreamStops();

@@ -3,7 +3,7 @@ package dev.tollgate.testbed.wan;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
-import dev.tollgate.testbed.cluster.Ports;
+import dev.tollgate.ports.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
