@@ -16,7 +16,7 @@ after(() => rmSync(work, { recursive: true }));
 
 function render(name, hostsEach) {
   const hosts = (site) => Array.from({ length: hostsEach }, (_, index) => `${site}-${index + 1}.tollgate.svc`);
-  writeFileSync(join(work, "hosts.json"), JSON.stringify({ sites: { fra: hosts("fra"), ams: hosts("ams") } }));
+  writeFileSync(join(work, "hosts.json"), JSON.stringify({ sites: { fra: hosts("fra"), ams: hosts("ams") }, reroutes: false }));
   const run = (command, ...words) => execFileSync(join(HOME, command), words, { cwd: work, stdio: "pipe" }).toString();
   run(
     "bin/tollgate",

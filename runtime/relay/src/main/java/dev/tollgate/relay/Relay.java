@@ -57,6 +57,7 @@ public final class Relay implements AutoCloseable {
         if (tls != null) {
             stopSteps.push(tls::close);
             tls.secureForClients(options);
+            file.follow(changed -> tls.expectCallers(changed.peers()));
         }
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);

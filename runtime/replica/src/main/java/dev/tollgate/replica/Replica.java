@@ -161,6 +161,7 @@ public final class Replica implements AutoCloseable {
 
     /**
      * The events that this replica has applied, which on a follower may lag. It reads the disk, and so may block.
+     * Large events end the page early, so only an empty one marks the end.
      *
      * @throws IllegalStateException while a checkpoint is being installed, and once stopped
      */
@@ -189,6 +190,7 @@ public final class Replica implements AutoCloseable {
 
     /** Takes up new addresses of the cell's other replicas, and new replicas. */
     public void readdress(NodeConfig config) {
+        consensus.expectCallers(config);
         consensus.readdress(Members.of(config, cell));
     }
 

@@ -54,7 +54,7 @@ class SoakTest {
             }
             clients.forEach(CompletableFuture::join);
             cell.awaitAgreement();
-            List<Decision> recorded = cell.get(0).events(0, Integer.MAX_VALUE).stream()
+            List<Decision> recorded = TestCell.history(cell.get(0)).stream()
                     .flatMap(event -> event instanceof Event.Admit admit
                             ? Stream.<Decision>of(admit.decision())
                             : event instanceof Event.Reject reject ? Stream.of(reject.decision()) : Stream.empty())

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -257,9 +258,11 @@ final class TestCell implements AutoCloseable {
                 .hasSize(1);
     }
 
-    private static List<Event> history(Replica replica) {
+    static List<Event> history(Replica replica) {
         try {
-            return replica.events(0, 1_000_000);
+            List<Event> all = new ArrayList<>();
+            while (all.addAll(replica.events(all.size(), Integer.MAX_VALUE))) {}
+            return all;
         } catch (IllegalStateException installing) {
             return List.of();
         }

@@ -43,6 +43,7 @@ public final class Node implements AutoCloseable {
     }
 
     private static final long LAST_ANSWERS_MS = 500;
+    private static final long CHECK_DATE_MS = 500;
     private static final long TOPOLOGY_REFRESH_MS = 5000;
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -64,7 +65,7 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Completes once the node is closed, or with the cause if its replica cannot go on. */
+    /** Completes once the node is closed, or with the cause if it cannot go on. */
     public CompletableFuture<Void> stopped() {
         return stopped;
     }
@@ -86,6 +87,10 @@ public final class Node implements AutoCloseable {
         stopSteps.push(loops::close);
         Switchboard switchboard = new Switchboard(loops, config, tls);
         ClusterRouter cluster = ClusterRouter.of(switchboard, config);
+        if (tls != null) {
+            tls.expectCallers(new Peers(config).serving());
+            stopOnceExpired(tls, loops);
+        }
         switchboard.start();
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
@@ -99,7 +104,11 @@ public final class Node implements AutoCloseable {
                         () -> replica != null && config.name().equals(replica.leader()))
                 .start(loops.vertx());
         file.follow(changed -> {
-            switchboard.usePeers(new Peers(changed));
+            Peers peers = new Peers(changed);
+            switchboard.usePeers(peers);
+            if (tls != null) {
+                tls.expectCallers(peers.serving());
+            }
             if (replica != null) {
                 replica.readdress(changed);
             }
@@ -171,6 +180,16 @@ public final class Node implements AutoCloseable {
         stopSteps.push(tls::close);
         staleFiles.add(tls::stale);
         return tls;
+    }
+
+    private void stopOnceExpired(Tls tls, EventLoops loops) {
+        loops.vertx().setPeriodic(CHECK_DATE_MS, timer -> {
+            try {
+                tls.checkDate();
+            } catch (IOException expired) {
+                stopped.completeExceptionally(expired);
+            }
+        });
     }
 
     private Authenticator gate(NodeConfig.@Nullable Security security) throws IOException {

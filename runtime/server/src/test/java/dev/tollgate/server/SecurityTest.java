@@ -6,6 +6,7 @@ import static dev.tollgate.server.Nodes.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
@@ -25,6 +26,8 @@ import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -78,6 +81,10 @@ class SecurityTest {
         assertThat(tenant.put("/v1/queries/a:q@fra", query("").replace("60,", "60, \"tenant\": \"b\","))
                         .at("/field"))
                 .isEqualTo("tenant");
+        String replacing = query("a:q@fra").replace("60,", "60, \"replaces\": \"gateway-1@fra\",");
+        assertThat(List.of(tenant.put("/v1/queries/a:q@fra", replacing), tenant.post("/v1/quote", replacing)))
+                .allMatch(refused ->
+                        refused.status() == 403 && refused.at("/field").equals("replaces"));
         assertThat(leader.requests).hasValue(0);
         leader.holds = request -> true;
         var reply = tenant.send("PUT", "/v1/queries/a:q@fra", query(""));
@@ -247,6 +254,43 @@ class SecurityTest {
     }
 
     @Test
+    void aNodeThatLeavesTheConfigurationLosesItsConnection() throws Exception {
+        certify("eu", authority, "127.0.0.1", authority);
+        certify("fra", authority, "127.0.0.1", authority);
+        nodes.start(leader, "eu", "fra");
+        Calls agent =
+                new Calls(trusting(authority), nodes.url("fra"), List.of("Authorization", "Bearer " + everyTenant));
+        await(() -> agent.get(READ).status() == 200);
+        nodes.declare(new NodeConfig.Peer("fra", NodeConfig.Role.AGENT, "fra", null, "127.0.0.9:1", null, null))
+                .writeConfig("eu");
+        await(() -> agent.get(READ).status() == 503);
+    }
+
+    @Test
+    void aNodeWhoseDateIsBehindStillKnowsItsPeers() throws Exception {
+        Instant issued = Instant.now().plus(Duration.ofDays(1));
+        certify("eu", authority, "127.0.0.1", authority);
+        certifyFor("fra", issued, issued.plus(Duration.ofDays(1)));
+        nodes.start(leader, "eu", "fra");
+        await(() -> {
+            leader.network.sendToSite("fra", new Message.Probe("eu", 1, 0, List.of()));
+            return !leader.messages.isEmpty();
+        });
+    }
+
+    @Test
+    void aNodeWhoseDateIsPastItsCertificateSaysSoAndMayBeStartedAgain() throws Exception {
+        certifyFor("fra", Instant.now().minusSeconds(200), Instant.now().minusSeconds(100));
+        assertThatThrownBy(() -> nodes.start(leader, "fra"))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("This machine's date");
+    }
+
+    private void certifyFor(String name, Instant from, Instant until) throws Exception {
+        certify(name, new CertificateBuilder().notBefore(from).notAfter(until), authority, "127.0.0.1", authority);
+    }
+
+    @Test
     void aBusyLoopForClientsDoesNotHoldUpTheMesh() throws Exception {
         CompletableFuture<Void> release = new CompletableFuture<>();
         try (EventLoops loops = new EventLoops()) {
@@ -305,10 +349,12 @@ class SecurityTest {
     }
 
     private void certify(String name, X509Bundle issuer, String host, X509Bundle... trusted) throws Exception {
-        X509Bundle own = new CertificateBuilder()
-                .subject("CN=" + name)
-                .addSanIpAddress(host)
-                .buildIssuedBy(issuer);
+        certify(name, new CertificateBuilder(), issuer, host, trusted);
+    }
+
+    private void certify(String name, CertificateBuilder draft, X509Bundle issuer, String host, X509Bundle... trusted)
+            throws Exception {
+        X509Bundle own = draft.subject("CN=" + name).addSanIpAddress(host).buildIssuedBy(issuer);
         StringBuilder authorities = new StringBuilder();
         List.of(trusted).forEach(each -> authorities.append(each.getRootCertificatePEM()));
         nodes.secure(
@@ -327,6 +373,7 @@ class SecurityTest {
     private static X509Bundle authority(String name) throws Exception {
         return new CertificateBuilder()
                 .subject("CN=" + name)
+                .notAfter(Instant.now().plus(Duration.ofDays(10)))
                 .setIsCertificateAuthority(true)
                 .buildSelfSigned();
     }

@@ -39,13 +39,18 @@ public final class ConfigFile {
         return new Watched<>(List.of(file), () -> {
             NodeConfig config = read(file);
             first[0] = first[0] == null ? config : first[0];
-            // Only a replica is bound by its founding. Any other node merely starts from it.
-            ClusterConfig founding = (config.role() == Role.REPLICA ? config : first[0]).founding();
-            if (!config.withPeers(first[0].peers()).withFounding(founding).equals(first[0])) {
+            if (needsRestart(first[0], config)) {
                 throw new InvalidInputException("", "Only peers can change while the node runs. Restart it.");
             }
             return config;
         });
+    }
+
+    /** Whether a node that runs on the first refuses the second. */
+    public static boolean needsRestart(NodeConfig running, NodeConfig changed) {
+        // Only a replica is bound by its founding. Any other node merely starts from it.
+        ClusterConfig founding = (changed.role() == Role.REPLICA ? changed : running).founding();
+        return !changed.withPeers(running.peers()).withFounding(founding).equals(running);
     }
 
     private void check() {

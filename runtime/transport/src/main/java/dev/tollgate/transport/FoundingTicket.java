@@ -12,4 +12,8 @@ public final class FoundingTicket {
     public static Path of(Path configFolder, String replica) {
         return configFolder.resolve(replica + ".found");
     }
+
+    public static boolean isOne(Path file) {
+        return file.toString().endsWith(".found");
+    }
 }

@@ -8,10 +8,12 @@ import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Carries messages between nodes, over connections that open on first use. Any message may be lost. */
@@ -23,10 +25,12 @@ public final class Mesh<T> {
 
     private record Line(String address, boolean express) {}
 
+    private static final long CHECK_CALLERS_MS = 1000;
     private static final long REDIAL_MS = 100;
     private static final long LONGEST_REDIAL_MS = 1000;
 
     private final EventLoops loops;
+    private final @Nullable Tls tls;
     private final Class<T> type;
     private final Receiver<T> receiver;
     private final NetClient client;
@@ -37,6 +41,7 @@ public final class Mesh<T> {
     /** With {@code tls}, both ends of every connection must show a certificate of a trusted authority. */
     public Mesh(EventLoops loops, @Nullable Tls tls, Class<T> type, Receiver<T> receiver) {
         this.loops = loops;
+        this.tls = tls;
         this.type = type;
         this.receiver = receiver;
         NetClientOptions clientOptions = new NetClientOptions().setConnectTimeout((int) Connection.DEAD_MS);
@@ -111,6 +116,25 @@ public final class Mesh<T> {
 
     private void accept(NetSocket socket) {
         VertxInternals.readOnceInATurn(socket);
-        new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver).open(socket);
+        Connection<T> connection =
+                new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver);
+        connection.open(socket);
+        if (tls != null) {
+            try {
+                closeOnceUnwelcome(connection, tls, (X509Certificate)
+                        socket.peerCertificates().get(0));
+            } catch (SSLPeerUnverifiedException anonymous) {
+                connection.close(anonymous.toString());
+            }
+        }
+    }
+
+    /** At once too, since a resumed session is not verified again. */
+    private void closeOnceUnwelcome(Connection<T> connection, Tls trust, X509Certificate caller) {
+        if (!trust.stillWelcomes(caller)) {
+            connection.close("its certificate is revoked, or no peer's");
+        } else if (!connection.closed()) {
+            loops.vertx().setTimer(CHECK_CALLERS_MS, timer -> closeOnceUnwelcome(connection, trust, caller));
+        }
     }
 }

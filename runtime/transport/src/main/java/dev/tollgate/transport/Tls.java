@@ -14,37 +14,76 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** A node's certificate and the authorities that it trusts. New connections follow the files, and open ones stay. */
+/** A node's certificate and the authorities that it trusts. New connections follow the files. */
 public final class Tls implements AutoCloseable {
-    /** One version of the three files. */
-    record Material(PrivateKey key, X509Certificate[] chain, X509ExtendedTrustManager trust) {}
+    /** One version of the files. */
+    record Material(PrivateKey key, X509Certificate[] chain, Authorities authorities, Revocations revoked) {}
 
     private static final int HANDSHAKES_PER_CORE = 200;
 
     private final Watched<Material> material;
     private final X509ExtendedKeyManager keyManager;
-    private final X509ExtendedTrustManager trustManager;
+    private final CurrentTrust trustManager;
 
     public Tls(NodeConfig.Security security) throws IOException {
         Path authority = Path.of(security.authority());
         Path certificate = Path.of(security.certificate());
         Path key = Path.of(security.key());
-        Watched<Material> watched =
-                new Watched<>(List.of(authority, certificate, key), () -> read(authority, certificate, key));
+        Watched<Material> watched = new Watched<>(
+                List.of(authority, authority.resolveSibling(Revocations.FILE), certificate, key),
+                () -> read(authority, certificate, key));
         material = watched;
         keyManager = new CurrentKey(watched::get, Integer.MAX_VALUE, Monotonic::millis);
-        trustManager = new CurrentTrust(() -> watched.get().trust());
+        trustManager = new CurrentTrust(watched::get);
+    }
+
+    /** From now on, only these may call with a certificate. Until the first call, any certificate of the authorities may. */
+    public void expectCallers(Collection<NodeConfig.Peer> peers) {
+        trustManager.expect(caller -> NodeCertificates.checkIsOneOf(caller, peers));
+    }
+
+    /** The same, for a port that dials each caller back: that checks the host of a certificate with no node's name. */
+    public void expectCallersByName(Collection<NodeConfig.Peer> peers) {
+        trustManager.expect(caller -> {
+            if (NodeCertificates.bearsANodesName(caller)) {
+                NodeCertificates.checkIsOneOf(caller, peers);
+            }
+        });
+    }
+
+    /** Whether a caller that was let in would be let in now, as far as revocations and peers go. */
+    boolean stillWelcomes(X509Certificate caller) {
+        try {
+            trustManager.checkWelcome(caller);
+            return true;
+        } catch (CertificateException unwelcome) {
+            return false;
+        }
+    }
+
+    /** A node by whose date its own certificate has expired would refuse its peers' too, and take them for dead. */
+    public void checkDate() throws IOException {
+        checkDate(material.get());
+    }
+
+    private static void checkDate(Material material) throws IOException {
+        Instant expiry = material.chain()[0].getNotAfter().toInstant();
+        if (Instant.now().isAfter(expiry)) {
+            throw new IOException("This machine's date is " + Instant.now() + ", and the node's certificate expired at "
+                    + expiry + ". Correct the date, or renew the certificate.");
+        }
     }
 
     public X509ExtendedKeyManager keyManager() {
@@ -93,18 +132,21 @@ public final class Tls implements AutoCloseable {
         Buffer authorities = contents(authority);
         List<Buffer> keys = List.of(contents(key));
         List<Buffer> chains = List.of(contents(certificate));
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(parse(authority.toString(), () -> KeyStoreHelper.loadCA(Stream.of(authorities))));
+        KeyStore trusted = parse(authority.toString(), () -> KeyStoreHelper.loadCA(Stream.of(authorities)));
         KeyStore store = parse(certificate + " or " + key, () -> KeyStoreHelper.loadKeyCert(keys, chains));
         String alias = store.aliases().nextElement();
         var chain = store.getCertificateChain(alias);
         Material material = new Material(
                 (PrivateKey) store.getKey(alias, KeyStoreHelper.DUMMY_PASSWORD.toCharArray()),
                 Arrays.copyOf(chain, chain.length, X509Certificate[].class),
-                (X509ExtendedTrustManager) trust.getTrustManagers()[0]);
+                new Authorities(trusted),
+                Revocations.read(authority.resolveSibling(Revocations.FILE)));
+        checkDate(material);
         checkPair(material);
         // Peers would refuse it, so a half-finished replacement must not take effect.
-        material.trust().checkClientTrusted(material.chain(), material.key().getAlgorithm());
+        material.authorities()
+                .judgeOf(material.chain())
+                .checkClientTrusted(material.chain(), material.key().getAlgorithm());
         return material;
     }
 

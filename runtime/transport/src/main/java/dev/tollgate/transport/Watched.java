@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A value that is read from files, and again when they change. A change that cannot be read keeps the last value. */
+/** A value that is read from files, and again when they change. The last value stands until a change can be read. */
 public final class Watched<T> implements AutoCloseable {
     /** Reads the files. */
     public interface Reader<T> {
@@ -68,9 +68,11 @@ public final class Watched<T> implements AutoCloseable {
         follower.accept(value);
     }
 
-    private synchronized void poll() {
+    synchronized void poll() {
         List<Object> now = stamps(files);
-        if (now.equals(stamps)) {
+        // What made a change unusable, such as a file's mode or the date, may pass with no trace in its stamps.
+        boolean changed = !now.equals(stamps);
+        if (!changed && !stale) {
             return;
         }
         stamps = now;
@@ -81,7 +83,9 @@ public final class Watched<T> implements AutoCloseable {
             LOG.info("Read {} again", files);
         } catch (IOException | GeneralSecurityException | RuntimeException fault) {
             stale = true;
-            LOG.warn("Keeping the last good version of {}: {}", files, fault.getMessage());
+            if (changed) {
+                LOG.warn("Keeping the last good version of {}: {}", files, fault.getMessage());
+            }
         }
     }
 

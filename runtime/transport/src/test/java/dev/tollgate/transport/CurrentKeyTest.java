@@ -11,7 +11,7 @@ class CurrentKeyTest {
     @Test
     void handshakesPastTheRateGetNoKeyUntilTheNextSecond() throws Exception {
         var key = KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate();
-        Tls.Material material = new Tls.Material(key, new X509Certificate[0], null);
+        Tls.Material material = new Tls.Material(key, new X509Certificate[0], null, null);
         AtomicLong millis = new AtomicLong(5000);
         CurrentKey keys = new CurrentKey(() -> material, 3, millis::get);
         for (int handshake = 0; handshake < 3; handshake++) {

@@ -8,6 +8,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.Callable;
@@ -48,7 +49,7 @@ final class ConfigureCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        Kit.Changes changes = Kit.write(
+        Kit.write(
                 out,
                 new Kit.Order(
                         Documents.read(topology, Topology.class),
@@ -58,7 +59,12 @@ final class ConfigureCommand implements Callable<Integer> {
                         port,
                         dataDir,
                         shape.exposure()),
-                join == null ? null : Documents.read(join, TopologyView.class));
+                join == null ? null : Documents.read(join, TopologyView.class),
+                this::print);
+        return 0;
+    }
+
+    private void print(Kit.Changes changes) {
         changes.toStop().forEach(seat -> System.out.println("stop  " + seat.host() + " " + seat.name()));
         changes.changedHosts()
                 .forEach(host -> System.out.println(
@@ -70,7 +76,9 @@ final class ConfigureCommand implements Callable<Integer> {
                 .distinct()
                 .forEach(host -> System.out.println("mkdir " + host + " " + changes.dataDir()));
         changes.toStart().forEach(seat -> System.out.println("start " + seat.host() + " " + seat.name()));
+        if (System.out.checkError()) {
+            throw new UncheckedIOException(new IOException("The steps could not be written. Run it again."));
+        }
         System.err.println(out + " is up to date. " + changes.changedHosts().size() + " hosts have new files.");
-        return 0;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -13,6 +14,7 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
@@ -27,19 +29,22 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** A cluster's own certificate authority. Whoever holds a certificate from it is a node of that cluster. */
+/** A cluster's own certificate authority. Its certificates name a node and its hosts. */
 public final class Authority {
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
     private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
@@ -70,10 +75,35 @@ public final class Authority {
         return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
     }
 
-    public static Authority read(Path certificate, Path key) throws IOException {
-        return new Authority(
-                readPem(certificate, X509CertificateHolder.class),
-                new JcaPEMKeyConverter().getPrivateKey(readPem(key, PrivateKeyInfo.class)));
+    /** While an authority is being replaced, the file has several. This is the one whose key is given. */
+    public static Authority read(Path certificates, Path keyFile) throws IOException, GeneralSecurityException {
+        PrivateKey key = readKey(keyFile);
+        for (X509CertificateHolder candidate : readPem(certificates, X509CertificateHolder.class)) {
+            Authority authority = new Authority(candidate, key);
+            if (authority.issued(sign(draft(candidate.getSubject(), commonName("trial"), newKeys(), NODE_LIFE), key))) {
+                return authority;
+            }
+        }
+        throw new InvalidInputException(
+                "", keyFile + " is the key of no certificate in " + certificates + ". Append its certificate.");
+    }
+
+    private boolean issued(X509CertificateHolder other) throws GeneralSecurityException {
+        try {
+            return other.getIssuer().equals(certificate.getSubject())
+                    && other.isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate));
+        } catch (CertException | OperatorCreationException anotherKindOfKey) {
+            return false;
+        }
+    }
+
+    private static PrivateKey readKey(Path file) throws IOException {
+        for (Object value : readPem(file, Object.class)) {
+            if ((value instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : value) instanceof PrivateKeyInfo info) {
+                return new JcaPEMKeyConverter().getPrivateKey(info);
+            }
+        }
+        throw new InvalidInputException("", file + " has no key. Give an RSA or EC key in PEM, with no password.");
     }
 
     public Identity identity() throws IOException {
@@ -100,10 +130,11 @@ public final class Authority {
     }
 
     /** Whether this authority issued the certificate, for all these hosts, and half of its life is still to come. */
-    boolean stillServes(Path issued, Collection<String> hosts) throws IOException {
-        X509CertificateHolder holder = readPem(issued, X509CertificateHolder.class);
+    boolean stillServes(Path issued, Collection<String> hosts) throws IOException, GeneralSecurityException {
+        X509CertificateHolder holder =
+                readPem(issued, X509CertificateHolder.class).get(0);
         GeneralNames names = GeneralNames.fromExtensions(holder.getExtensions(), Extension.subjectAlternativeName);
-        return holder.getIssuer().equals(certificate.getSubject())
+        return issued(holder)
                 && holder.isValidOn(Date.from(Instant.now().plus(NODE_LIFE.dividedBy(2))))
                 && hosts.stream().map(Authority::alternativeName).allMatch(List.of(names.getNames())::contains);
     }
@@ -122,7 +153,8 @@ public final class Authority {
     private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)
             throws GeneralSecurityException {
         try {
-            return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+            String algorithm = key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA";
+            return draft.build(new JcaContentSignerBuilder(algorithm).build(key));
         } catch (OperatorCreationException fault) {
             throw new GeneralSecurityException(fault);
         }
@@ -158,13 +190,16 @@ public final class Authority {
         return text.toString();
     }
 
-    private static <T> T readPem(Path file, Class<T> type) throws IOException {
+    private static <T> List<T> readPem(Path file, Class<T> type) throws IOException {
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            Object value = parser.readObject();
-            if (!type.isInstance(value)) {
+            List<Object> values = new ArrayList<>();
+            for (Object value = parser.readObject(); value != null; value = parser.readObject()) {
+                values.add(value);
+            }
+            if (values.isEmpty() || !values.stream().allMatch(type::isInstance)) {
                 throw new IOException(file + " is not the PEM file that was written there");
             }
-            return type.cast(value);
+            return values.stream().map(type::cast).toList();
         }
     }
 }

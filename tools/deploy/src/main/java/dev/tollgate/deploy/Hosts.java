@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Link;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
+import dev.tollgate.transport.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param sites each site's host names or IP addresses
  * @param overLink by a link such as {@code fra>ams}, and then by a host at its far end: another address of that host,
  *     which the near end reaches only over that link
+ * @param reroutes false if the network never takes another way around a failed link, so that none needs such an address
  */
-public record Hosts(Map<String, List<String>> sites, Map<String, Map<String, String>> overLink) {
+public record Hosts(
+        Map<String, List<String>> sites,
+        Map<String, Map<String, String>> overLink,
+        @Nullable Boolean reroutes) {
     private static final Pattern DNS_NAME = Pattern.compile("(?=.{1,253}$)(?=.*[A-Za-z])[A-Za-z0-9][A-Za-z0-9.-]*");
 
     public Hosts {
@@ -55,6 +61,26 @@ public record Hosts(Map<String, List<String>> sites, Map<String, Map<String, Str
         for (Site site : estate.topology().sites()) {
             if (site.state() != Site.State.RETIRED && at(site.name()).isEmpty()) {
                 throw new InvalidInputException("sites." + site.name(), "has no hosts. List at least one.");
+            }
+        }
+        if (!Boolean.FALSE.equals(reroutes)) {
+            for (Link link : estate.topology().links()) {
+                checkProbedDirectly(link.a(), link.b());
+                checkProbedDirectly(link.b(), link.a());
+            }
+        }
+    }
+
+    /** A probe that goes around a dead link would vouch for it. */
+    private void checkProbedDirectly(String from, String to) {
+        String link = Resource.linkName(from, to);
+        for (String host : at(to)) {
+            if (!Address.isLoopback(host)
+                    && !overLink.getOrDefault(link, Map.of()).containsKey(host)) {
+                throw new InvalidInputException(
+                        "over_link." + link,
+                        "has no address for " + host
+                                + ". Give one that is routed over that link only, or add 'reroutes: false' if the network never routes around a failed link.");
             }
         }
     }

@@ -7,8 +7,11 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
+import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.FoundingTicket;
+import dev.tollgate.transport.NodeCertificates;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Revocations;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Tokens.Grant;
 import java.io.IOException;
@@ -17,18 +20,23 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's folder: the cluster's secrets, and under {@code hosts/} all that each machine needs. */
 public final class Kit {
     private static final int DEFAULT_PORT = 7400;
     private static final String DRIVER = "driver";
+    private static final String DIGESTS_FILE = "digests.json";
+    private static final Pattern NODE_FILE =
+            Pattern.compile("(" + NodeCertificates.NODE_NAME + ")\\.(json|pem|key|found)");
     private static final String DEFAULT_DATA_DIR = "/var/lib/tollgate";
 
     /** What is asked for. Null keeps what the folder has, or takes the default in a new one. */
@@ -44,6 +52,7 @@ public final class Kit {
     /**
      * What the operator has to carry out.
      *
+     * @param toStart with those of {@code toStop} that must restart to take up their new files
      * @param changedHosts those whose folder must be copied again
      * @param founders the replicas of new cells, whose founding tickets must be moved to their hosts
      * @param dataDir the folder that a replica's host needs, or null if systemd makes it
@@ -56,7 +65,6 @@ public final class Kit {
             @Nullable String dataDir) {}
 
     private final Path root;
-    private final Set<Path> written = new TreeSet<>();
 
     private Kit(Path root) {
         this.root = root;
@@ -64,11 +72,14 @@ public final class Kit {
 
     /** Makes the folder, or brings it up to date. A file that is already right is not touched. */
     public static Changes write(Path root, Order order) throws IOException, GeneralSecurityException {
-        return write(root, order, null);
+        return write(root, order, null, changes -> {});
     }
 
-    /** Also seats the cell that {@code cell add} gave this answer for, and drops the replicas of fenced cells. */
-    public static Changes write(Path root, Order order, @Nullable TopologyView joining)
+    /**
+     * Also seats the cell that {@code cell add} gave this answer for, and drops the replicas of fenced cells. A run counts
+     * only once {@code announce} has returned, so the one after an interrupted run has its steps too.
+     */
+    public static Changes write(Path root, Order order, @Nullable TopologyView joining, Consumer<Changes> announce)
             throws IOException, GeneralSecurityException {
         Path state = root.resolve("deployment.json");
         Deployment before = Files.exists(state) ? Documents.read(state, Deployment.class) : null;
@@ -79,21 +90,39 @@ public final class Kit {
         Deployment deployment =
                 before == null ? found(root, order) : amend(joining == null ? before : before.joining(joining), order);
         Kit kit = new Kit(root);
+        HostDigests announced = kit.announced(before == null);
+        kit.removeAllBut(deployment);
         kit.writeAll(deployment, before == null);
-        kit.putJson(state, deployment);
         List<Seat> old = before == null ? List.of() : before.seats();
-        List<Seat> toStop = without(old, deployment.seats());
-        for (Seat seat : toStop) {
-            kit.remove(seat, deployment);
-        }
-        List<Seat> toStart = without(deployment.seats(), old);
+        List<Seat> toStop = new ArrayList<>(without(old, deployment.seats()));
+        List<Seat> toStart = new ArrayList<>(without(deployment.seats(), old));
         List<Seat> founders = toStart.stream()
                 .filter(seat -> seat.member().replica()
                         && old.stream().noneMatch(one -> one.member().sharesLogWith(seat.member())))
                 .toList();
         kit.issueTickets(old, founders);
-        boolean ownFolder = !deployment.dataDir().equals(DEFAULT_DATA_DIR);
-        return new Changes(toStart, toStop, kit.changedHosts(), founders, ownFolder ? deployment.dataDir() : null);
+        for (Seat kept : without(deployment.seats(), toStart)) {
+            if (before != null && ConfigFile.needsRestart(before.config(kept), deployment.config(kept))) {
+                toStop.add(kept);
+                toStart.add(kept);
+            }
+        }
+        HostDigests digests = HostDigests.of(root.resolve("hosts"));
+        String ownFolder = deployment.dataDir().equals(DEFAULT_DATA_DIR) ? null : deployment.dataDir();
+        Changes changes = new Changes(toStart, toStop, digests.changedSince(announced), founders, ownFolder);
+        announce.accept(changes);
+        kit.putJson(state, deployment);
+        kit.putJson(root.resolve(DIGESTS_FILE), digests);
+        return changes;
+    }
+
+    /** A new kit gets the file before any other, which tells a first run that was interrupted from a foreign folder. */
+    private HostDigests announced(boolean founding) throws IOException {
+        Path file = root.resolve(DIGESTS_FILE);
+        if (founding) {
+            putJson(file, HostDigests.NONE);
+        }
+        return Files.exists(file) ? Documents.read(file, HostDigests.class) : HostDigests.NONE;
     }
 
     public static Path ticket(Path root, Seat replica) {
@@ -123,12 +152,11 @@ public final class Kit {
     }
 
     private static Deployment found(Path root, Order order) throws IOException {
-        if (Files.exists(root)) {
-            try (Stream<Path> files = Files.list(root)) {
-                if (files.findAny().isPresent()) {
-                    throw new InvalidInputException("--out", root + " holds other files. Give a new or empty folder.");
-                }
-            }
+        Path digests = root.resolve(DIGESTS_FILE);
+        boolean begun = Files.exists(digests)
+                && Documents.read(digests, HostDigests.class).equals(HostDigests.NONE);
+        if (!begun && !Folders.list(root).stream().allMatch(Kit::isDraft)) {
+            throw new InvalidInputException("--out", root + " holds other files. Give a new or empty folder.");
         }
         return Deployment.found(
                 order.founding().charter(order.topology()),
@@ -165,6 +193,12 @@ public final class Kit {
         if (deployment.workers() > 0) {
             issue(DRIVER, root, List.of(DRIVER), authority);
         }
+        for (String shared : List.of(Deployment.AUTHORITY_FILE, Deployment.TOKENS_FILE, Revocations.FILE)) {
+            for (Path host :
+                    Files.exists(root.resolve(shared)) ? Folders.list(root.resolve("hosts")) : List.<Path>of()) {
+                put(host.resolve(shared), Files.readString(root.resolve(shared)));
+            }
+        }
         putJson(
                 root.resolve("cluster.json"),
                 new ClusterFile(deployment.seats().stream()
@@ -178,6 +212,7 @@ public final class Kit {
         put(root.resolve("authority.key"), authority.key());
         put(root.resolve(Deployment.AUTHORITY_FILE), authority.certificate());
         Path tokens = root.resolve(Deployment.TOKENS_FILE);
+        Files.deleteIfExists(tokens);
         put(root.resolve("admin.token"), Tokens.add(tokens, "admin", Set.of(Grant.ADMIN), null));
         put(
                 root.resolve("operator.token"),
@@ -187,9 +222,6 @@ public final class Kit {
     private void writeNode(NodeConfig config, Path folder, List<String> names, Authority authority)
             throws IOException, GeneralSecurityException {
         putJson(folder.resolve(config.name() + ".json"), config);
-        for (String shared : List.of(Deployment.AUTHORITY_FILE, Deployment.TOKENS_FILE)) {
-            put(folder.resolve(shared), Files.readString(root.resolve(shared)));
-        }
         issue(config.name(), folder, names, authority);
     }
 
@@ -198,28 +230,49 @@ public final class Kit {
         Path certificate = folder.resolve(name + ".pem");
         Path key = folder.resolve(name + ".key");
         if (!Files.exists(key) || !Files.exists(certificate) || !authority.stillServes(certificate, names)) {
+            if (!Files.exists(key)) {
+                revoke(certificate);
+            }
+            // Otherwise an interruption could leave the new key beside the old certificate.
+            Files.deleteIfExists(certificate);
             Authority.Identity identity = authority.issue(name, names);
             put(key, identity.key());
             put(certificate, identity.certificate());
         }
     }
 
-    private void remove(Seat seat, Deployment deployment) throws IOException {
-        if (deployment.seats().stream().noneMatch(kept -> kept.host().equals(seat.host()))) {
-            Folders.delete(folderOf(seat));
-        }
-        for (String ending : List.of(".json", ".pem", ".key")) {
-            Files.deleteIfExists(folderOf(seat).resolve(seat.name() + ending));
+    /** It goes by what is there, since an interrupted run may have written files for other seats. */
+    private void removeAllBut(Deployment deployment) throws IOException, GeneralSecurityException {
+        for (Path host : Folders.list(root.resolve("hosts"))) {
+            List<String> kept = deployment.seats().stream()
+                    .filter(seat -> folderOf(seat).equals(host))
+                    .map(Seat::name)
+                    .toList();
+            for (Path file : Folders.list(host)) {
+                Matcher node = NODE_FILE.matcher(String.valueOf(file.getFileName()));
+                boolean gone = node.matches() && !kept.contains(node.group(1));
+                if (gone && node.group(2).equals("pem")) {
+                    revoke(file);
+                }
+                if (gone || isDraft(file)) {
+                    Files.delete(file);
+                }
+            }
+            if (kept.isEmpty()) {
+                Folders.delete(host);
+            }
         }
     }
 
-    private Set<String> changedHosts() {
-        Set<String> hosts = new TreeSet<>();
-        written.stream()
-                .map(root::relativize)
-                .filter(file -> file.startsWith("hosts"))
-                .forEach(file -> hosts.add(file.getName(1).toString()));
-        return hosts;
+    private void revoke(Path certificate) throws IOException, GeneralSecurityException {
+        if (Files.exists(certificate)) {
+            Path list = root.resolve(Revocations.FILE);
+            putJson(list, Revocations.read(list).with(certificate));
+        }
+    }
+
+    private static boolean isDraft(Path file) {
+        return String.valueOf(file.getFileName()).matches("\\.\\d+\\.new");
     }
 
     private Path folderOf(Seat seat) {
@@ -238,7 +291,6 @@ public final class Kit {
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             Path draft = Files.writeString(Files.createTempFile(folder, ".", ".new"), text);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            written.add(file);
         }
     }
 

@@ -1,31 +1,42 @@
 package dev.tollgate.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Json;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +50,10 @@ class KitTest {
             "a", List.of("a1.test", "a2.test", "a3.test"), "b", List.of("192.0.2.1"), "c", List.of("2001:db8::1")));
     private final Map<String, Map<String, String>> overLink = new HashMap<>();
     private Founding asked = Founding.DEFAULT;
+    private Boolean reroutes = false;
+    private Exposure exposure;
+    private List<TenantLimit> tenants = List.of();
+    private Consumer<Kit.Changes> announce = changes -> {};
 
     @Test
     void everyNodeAcceptsItsFiles() throws Exception {
@@ -64,13 +79,14 @@ class KitTest {
     void aCellThatReplacesALostOneIsFoundedOnTheClustersAnswer() throws Exception {
         Topology topology = new Topology(
                 Stream.of("a", "b", "c").map(name -> new Site(name, name, 1, 8)).toList(), List.of());
-        Kit.Order order = new Kit.Order(topology, new Hosts(sites, overLink), Founding.DEFAULT, null, null, null, null);
+        Kit.Order order =
+                new Kit.Order(topology, new Hosts(sites, overLink, reroutes), Founding.DEFAULT, null, null, null, null);
         List<Seat> before = Kit.write(out, order).toStart();
         ClusterConfig first = config(before.get(0)).founding();
         ClusterConfig joined =
                 new Amendment(first, List.of("c")).assign("c-2", new Assignment(true, List.of("c"), null, null, null));
 
-        Kit.Changes changes = Kit.write(out, order, TopologyView.of(joined, true, List.of("c")));
+        Kit.Changes changes = Kit.write(out, order, TopologyView.of(joined, true, List.of("c")), announce);
         assertThat(changes.toStop()).isNotEmpty().allMatch(seat -> seat.name().startsWith("c-replica"));
         assertThat(changes.toStart()).isNotEmpty().isEqualTo(changes.founders());
         assertThat(config(changes.founders().get(0)).founding()).isEqualTo(joined);
@@ -81,7 +97,7 @@ class KitTest {
                 .doesNotContain("c");
 
         ClusterConfig later = joined.amend(new Topology(topology.sites(), List.of(new Link("a", "b", 1, 0, 1))));
-        assertThat(Kit.write(out, order, TopologyView.of(later, true, List.of("c")))
+        assertThat(Kit.write(out, order, TopologyView.of(later, true, List.of("c")), announce)
                         .founders())
                 .isEmpty();
         assertThat(config(changes.founders().get(0)).founding()).isEqualTo(joined);
@@ -196,12 +212,145 @@ class KitTest {
         assertThat(out).isEmptyDirectory();
     }
 
+    @Test
+    void theRunAfterAnInterruptedOneHasAllItsSteps() throws Exception {
+        interrupt();
+        Kit.Changes first = write("a", "b", "c");
+        assertThat(first.founders()).hasSize(3);
+        assertThat(first.changedHosts()).hasSize(5);
+
+        Tokens.revoke(out.resolve("tokens.json"), "operator");
+        interrupt();
+        assertThat(write("a", "b", "c").changedHosts()).isEqualTo(first.changedHosts());
+
+        sites.put("b", List.of("192.0.2.2"));
+        interrupt();
+        sites.put("b", List.of("192.0.2.3"));
+        Kit.Changes moved = write("a", "b", "c");
+        assertThat(moved.toStop()).extracting(Seat::host).containsOnly("192.0.2.1");
+        assertThat(moved.toStart()).extracting(Seat::host).containsOnly("192.0.2.3");
+        assertThat(out.resolve("hosts/192.0.2.2")).doesNotExist();
+    }
+
+    private void interrupt() {
+        announce = changes -> {
+            throw new IllegalStateException("interrupted");
+        };
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessage("interrupted");
+        announce = changes -> {};
+    }
+
+    @Test
+    void aRelayThatCannotTakeUpItsNewFileIsRestarted() throws Exception {
+        sites.put("d", List.of("d1.test"));
+        exposure = Json.parse(
+                "{\"folders\": [{\"name\": \"f\", \"site\": \"a\", \"path\": \"/f\", \"tenants\": [\"etl\"]}]}"
+                        .getBytes(UTF_8),
+                Exposure.class);
+        asked = new Founding(null, null, Map.of("all", List.of("a", "b", "c")));
+        write("a", "b", "c", "d");
+        asked = new Founding(null, null, Map.of("all", List.of("a", "b", "d")));
+        Kit.Changes changes = write("a", "b", "c", "d");
+        assertThat(List.of(changes.toStop(), changes.toStart()))
+                .allSatisfy(seats -> assertThat(seats)
+                        .extracting(Seat::name)
+                        .containsExactly("all-replica-3", "c-relay-1", "d-relay-1"));
+    }
+
+    @Test
+    void aKitOfTheFirstReleaseTakesABudget() throws Exception {
+        write("a", "b", "c");
+        Path state = out.resolve("deployment.json");
+        Files.writeString(state, Files.readString(state).replaceAll("(\"feature_level\" *: *)\\d+", "$10"));
+        assertThat(Documents.read(state, Deployment.class).latest().featureLevel())
+                .isZero();
+        tenants = List.of(Json.parse("{\"name\": \"etl\", \"max_daily_usd\": 5}".getBytes(UTF_8), TenantLimit.class));
+        sites.put("b", List.of("192.0.2.2"));
+        assertThat(write("a", "b", "c").toStart()).hasSize(2);
+    }
+
+    @Test
+    void theOperatorMustSayHowLinksAreProbed() throws Exception {
+        reroutes = null;
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContainingAll("over_link.a>b", "reroutes: false");
+        Map<String, String> ofA =
+                Map.of("a1.test", "198.51.100.1", "a2.test", "198.51.100.2", "a3.test", "198.51.100.3");
+        overLink.putAll(Map.of(
+                "a>b", Map.of("192.0.2.1", "198.51.100.4"), "a>c", Map.of("2001:db8::1", "198.51.100.5"), "b>a", ofA));
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContaining("over_link.c>a");
+        overLink.put("c>a", ofA);
+        assertThat(write("a", "b", "c").toStart()).isNotEmpty();
+    }
+
+    @Test
+    void theAuthorityIsReplacedByTheOneWhoseKeyIsGiven() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        Authority.Identity next = Authority.create().identity();
+        Files.writeString(out.resolve("authority.key"), next.key());
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContaining("is the key of no certificate");
+        Files.writeString(out.resolve("authority.pem"), next.certificate(), StandardOpenOption.APPEND);
+        assertThat(write("a", "b", "c").changedHosts()).hasSize(5);
+        new Tls(config(seat).security()).close();
+        Files.writeString(out.resolve("authority.pem"), next.certificate());
+        write("a", "b", "c");
+        new Tls(config(seat).security()).close();
+    }
+
+    @Test
+    void theCertificatesOfARemovedNodeAndOfALostKeyAreRefused() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        X509Certificate[] removed = chain("192.0.2.1/b-agent-1");
+        X509Certificate[] lost = chain("2001:db8::1/c-agent-1");
+        sites.put("b", List.of("192.0.2.2"));
+        Files.delete(out.resolve("hosts/2001:db8::1/c-agent-1.key"));
+        write("a", "b", "c");
+        try (Tls tls = new Tls(config(seat).security())) {
+            tls.trustManager().checkClientTrusted(chain("2001:db8::1/c-agent-1"), "EC");
+            for (X509Certificate[] old : List.of(removed, lost)) {
+                assertThatThrownBy(() -> tls.trustManager().checkClientTrusted(old, "EC"))
+                        .hasMessageContaining("revoked");
+                assertThatThrownBy(() -> tls.trustManager().checkServerTrusted(old, "ECDHE_ECDSA"))
+                        .hasMessageContaining("revoked");
+            }
+        }
+    }
+
+    @Test
+    void aCertificateStandsOnlyForItsOwnNodeAndHost() throws Exception {
+        NodeConfig config = config(write("a", "b", "c").toStart().get(0));
+        Authority authority = Authority.read(out.resolve("authority.pem"), out.resolve("authority.key"));
+        Files.writeString(
+                out.resolve("hosts/moved.pem"),
+                authority.issue("all-replica-2", List.of("old.test")).certificate());
+        try (Tls tls = new Tls(config.security())) {
+            tls.expectCallers(new Peers(config).replicasOf("all"));
+            tls.trustManager().checkClientTrusted(chain("192.0.2.1/all-replica-2"), "EC");
+            for (String other : List.of("192.0.2.1/b-agent-1", "moved")) {
+                assertThatThrownBy(() -> tls.trustManager().checkClientTrusted(chain(other), "EC"))
+                        .hasMessageContaining("no peer");
+            }
+        }
+    }
+
+    private X509Certificate[] chain(String node) throws IOException, GeneralSecurityException {
+        try (InputStream pem = Files.newInputStream(out.resolve("hosts/" + node + ".pem"))) {
+            return new X509Certificate[] {
+                (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem)
+            };
+        }
+    }
+
     private Kit.Changes write(String... names) throws IOException, GeneralSecurityException {
         List<String> all = List.of(names);
         Topology topology = new Topology(
                 all.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
                 all.stream().skip(1).map(name -> new Link("a", name, 1, 0, 10)).toList());
-        return Kit.write(out, new Kit.Order(topology, new Hosts(sites, overLink), asked, null, null, null, null));
+        Topology whole = new Topology(topology.sites(), topology.links(), tenants);
+        return Kit.write(
+                out,
+                new Kit.Order(whole, new Hosts(sites, overLink, reroutes), asked, null, null, null, exposure),
+                null,
+                announce);
     }
 
     private NodeConfig config(Seat seat) throws IOException {

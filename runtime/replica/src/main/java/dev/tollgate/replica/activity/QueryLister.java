@@ -5,6 +5,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.admission.waiting.WaitingQuery;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Footprint;
 import dev.tollgate.model.QueryList;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,10 +16,10 @@ import java.util.function.Function;
 /** Makes one page of a cell's queries. It reads the disk, but only so much for one page. */
 public final class QueryLister {
     private static final int MOST_LOOKUPS = 20_000;
-    private static final int MOST_EVENTS = 100_000;
+    private static final long MOST_BYTES_READ = 128 << 20;
     private static final int EVENTS_AT_ONCE = 1000;
 
-    /** The cell's history. */
+    /** The cell's history. Large events end a page early. */
     public interface Events {
         List<Event> read(long after, int limit);
     }
@@ -68,17 +69,25 @@ public final class QueryLister {
     /** The latest first. A position is the seq of the rejection. */
     public static Answer.Listed refused(Activity activity, Events history, Request.ListQueries request) {
         List<Answer.Listed.Item> items = new ArrayList<>();
-        long position = request.after() == null ? Long.MAX_VALUE : request.after();
-        int read = 0;
+        long start = request.after() == null ? Long.MAX_VALUE : request.after();
+        long position = start;
+        long bytesRead = 0;
+        int atOnce = EVENTS_AT_ONCE;
         for (Activity.Span span : activity.refusalSpans(request.filter())) {
             while (position > span.firstSeq()) {
-                if (items.size() == request.limit() || read >= MOST_EVENTS) {
+                if (items.size() == request.limit() || (bytesRead >= MOST_BYTES_READ && position != start)) {
                     return new Answer.Listed(items, position);
                 }
                 long last = Math.min(position - 1, span.lastSeq());
-                long first = Math.max(span.firstSeq(), last - EVENTS_AT_ONCE + 1);
+                long first = Math.max(span.firstSeq(), last - atOnce + 1);
                 List<Event> page = history.read(first - 1, (int) (last - first + 1));
-                read += page.size();
+                bytesRead += page.stream().mapToLong(Footprint::of).sum();
+                if (!page.isEmpty() && page.size() <= last - first) {
+                    // The latest are wanted first, and they are the ones that were cut off.
+                    atOnce = page.size();
+                    continue;
+                }
+                atOnce = Math.min(EVENTS_AT_ONCE, 2 * atOnce);
                 position = first;
                 for (int index = page.size() - 1; index >= 0 && items.size() < request.limit(); index--) {
                     if (page.get(index) instanceof Event.Reject reject

@@ -16,6 +16,7 @@ import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.util.List;
@@ -104,6 +105,7 @@ public final class Consensus implements AutoCloseable {
         tls = config.security() == null ? null : new Tls(config.security());
         if (tls != null) {
             RatisSettings.secure(parameters, tls);
+            expectCallers(config);
         }
         addresses = new ReplicaAddresses(members.addresses());
         machine = new LedgerMachine(data, founding, tuning, checkpoints, log, listener);
@@ -257,6 +259,13 @@ public final class Consensus implements AutoCloseable {
         } finally {
             machine.close();
             addresses.close();
+        }
+    }
+
+    /** Only the cell's other replicas may call the Raft port. */
+    public void expectCallers(NodeConfig config) {
+        if (tls != null) {
+            tls.expectCallersByName(new Peers(config).replicasOf(String.valueOf(config.cell())));
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Lease;
 import dev.tollgate.replica.activity.Activity;
 import java.io.IOException;
@@ -29,8 +30,9 @@ import org.rocksdb.RocksDBException;
  * heap. Only checkpoints of it are durable. One thread appends, and any may read.
  */
 public final class DiskHistory implements History, AutoCloseable {
-    /** Enough for a few seconds at full speed, so that a checkpoint does not hold up applying. */
-    private static final int MAX_UNWRITTEN_EVENTS = 200_000;
+    /** Of events on the heap, so that a checkpoint does not hold up applying. */
+    private static final int MAX_UNWRITTEN_BYTES =
+            (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     @FunctionalInterface
     private interface Access<T> {
@@ -63,7 +65,7 @@ public final class DiskHistory implements History, AutoCloseable {
     private final ExecutorService encoder = Executors.newSingleThreadExecutor(Threads.named("history-encoder"));
     private final ExecutorService writer = Executors.newSingleThreadExecutor(Threads.named("history-writer"));
     private final ExecutorService publisher = Executors.newSingleThreadExecutor(Threads.named("history-publisher"));
-    private final Semaphore room = new Semaphore(MAX_UNWRITTEN_EVENTS);
+    private final Semaphore room = new Semaphore(MAX_UNWRITTEN_BYTES);
     private final Map<String, Decided> unwrittenDecisions = new ConcurrentHashMap<>();
     private final Map<String, Lease.State> unwrittenEndings = new ConcurrentHashMap<>();
     private final Absences absences = new Absences();
@@ -100,7 +102,7 @@ public final class DiskHistory implements History, AutoCloseable {
         }
         List<Event> full = page;
         page = new ArrayList<>();
-        int permits = Math.min(full.size(), MAX_UNWRITTEN_EVENTS);
+        int permits = (int) Math.min(full.stream().mapToLong(Footprint::of).sum(), MAX_UNWRITTEN_BYTES);
         room.acquireUninterruptibly(permits);
         CompletableFuture<List<byte[]>> encoded =
                 CompletableFuture.supplyAsync(() -> EventTables.encode(full), encoder);
@@ -146,7 +148,10 @@ public final class DiskHistory implements History, AutoCloseable {
         }
     }
 
-    /** Sees every batch that has ended, so it waits for the writer. */
+    /**
+     * Sees every batch that has ended, so it waits for the writer. Large events end the page early, so only an empty
+     * one marks the end.
+     */
     public List<Event> events(long after, int limit) {
         inTurn(open -> true).join();
         return use(open -> open.read(after, limit));

@@ -44,7 +44,10 @@ import org.rocksdb.WriteOptions;
  */
 final class EventTables implements AutoCloseable {
     private static final long MIB = 1 << 20;
-    private static final int MOST_FOR_ONE_THREAD = 1000;
+    private static final int EVENTS_AT_ONCE = 1000;
+
+    /** As they are stored. Decoded, events can take some twenty times as much. */
+    private static final long FULL_PAGE_BYTES = MIB;
 
     /** Their places are a stored format. */
     private static final List<Lease.State> CAUSES =
@@ -190,18 +193,21 @@ final class EventTables implements AutoCloseable {
         return new Decided(reject.query(), reject.decision(), null);
     }
 
+    /** Large events end the page early, so only an empty one marks the end. */
     List<Event> read(long after, int limit) throws RocksDBException {
-        List<byte[]> page = new ArrayList<>();
+        List<Event> page = new ArrayList<>();
+        long bytes = 0;
         try (ReadOptions scan = new ReadOptions().setFillCache(false);
                 RocksIterator cursor = db.newIterator(events, scan)) {
-            for (cursor.seek(key(Math.max(after, 0) + 1)); cursor.isValid() && page.size() < limit; cursor.next()) {
-                page.add(cursor.value());
+            cursor.seek(key(Math.max(after, 0) + 1));
+            for (; cursor.isValid() && page.size() < limit && bytes < FULL_PAGE_BYTES; cursor.next()) {
+                byte[] stored = cursor.value();
+                bytes += stored.length;
+                page.add(Binary.decode(stored, Event.class));
             }
             cursor.status();
         }
-        return (page.size() > MOST_FOR_ONE_THREAD ? page.parallelStream() : page.stream())
-                .map(bytes -> Binary.decode(bytes, Event.class))
-                .toList();
+        return page;
     }
 
     /** Appends the events of {@code ahead} that these tables lack. */
@@ -212,10 +218,10 @@ final class EventTables implements AutoCloseable {
             cursor.status();
             last = cursor.isValid() ? ByteBuffer.wrap(cursor.key()).getLong() : 0;
         }
-        List<Event> page = ahead.read(last, MOST_FOR_ONE_THREAD);
+        List<Event> page = ahead.read(last, EVENTS_AT_ONCE);
         while (!page.isEmpty()) {
             write(page, encode(page));
-            page = ahead.read(page.get(page.size() - 1).seq(), MOST_FOR_ONE_THREAD);
+            page = ahead.read(page.get(page.size() - 1).seq(), EVENTS_AT_ONCE);
         }
     }
 

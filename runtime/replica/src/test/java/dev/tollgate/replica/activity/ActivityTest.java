@@ -213,7 +213,8 @@ class ActivityTest {
                     ? QueryLister.running(activity, request)
                     : QueryLister.refused(
                             activity,
-                            (after, limit) -> history.events().subList((int) after, (int) after + limit),
+                            (after, limit) -> history.events()
+                                    .subList((int) after, (int) after + Math.min(limit, 1 + (int) after % 40)),
                             request);
             page.items().forEach(item -> ids.add(item.row().id()));
             position = page.next();

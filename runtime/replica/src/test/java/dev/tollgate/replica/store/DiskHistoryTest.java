@@ -9,6 +9,7 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.replica.Samples;
 import java.io.IOException;
@@ -16,7 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +97,30 @@ class DiskHistoryTest {
                     .failsWithin(Duration.ofSeconds(30));
             assertThat(told).isCompleted();
             assertThatThrownBy(() -> history.find("q")).isInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    @Test
+    void aPageOfLargeEventsIsShort(@TempDir Path root) throws IOException {
+        Map<String, String> labels = new HashMap<>();
+        for (int label = 0; label < Query.MAX_LABELS; label++) {
+            labels.put("k" + label, label + "x".repeat(1000));
+        }
+        try (DiskHistory history = new DiskHistory(root.resolve("history"), null, DiskHistoryTest::fail)) {
+            for (int seq = 1; seq <= 100; seq++) {
+                String id = "q" + seq;
+                history.append(new Event.Admit(
+                        seq, Instant.EPOCH, id, Samples.query(id).withLabels(labels), Samples.admission(id)));
+                history.endBatch();
+            }
+            List<Event> all = new ArrayList<>();
+            while (all.size() < 100) {
+                List<Event> page = history.events(all.size(), 10_000);
+                assertThat(page.size()).isBetween(1, 20);
+                all.addAll(page);
+            }
+            assertThat(all).extracting(Event::seq).isSorted().doesNotHaveDuplicates();
+            assertThat(history.events(100, 10_000)).isEmpty();
         }
     }
 }

@@ -16,15 +16,22 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
     static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, false, true);
 
     void checkOwns(String id) {
+        checkOwns("id", id);
+    }
+
+    private void checkOwns(String field, String id) {
         if (!actsForAll() && !ownerOf(id).equals(tenant)) {
             throw new HttpRefusal(
-                    403, "id", "is not an ID of the tenant " + tenant + ". Begin it with '" + tenant + ":'.");
+                    403, field, "is not an ID of the tenant " + tenant + ". Begin it with '" + tenant + ":'.");
         }
     }
 
     /** The query as it is to be decided: one that names no tenant takes the owner of its ID. */
     Query claim(Query query) {
         checkOwns(query.id());
+        if (query.replaces() != null) {
+            checkOwns("replaces", query.replaces());
+        }
         if (!query.tenant().equals(Query.DEFAULT_TENANT)) {
             if (!actsForAll() && !query.tenant().equals(tenant)) {
                 throw new HttpRefusal(

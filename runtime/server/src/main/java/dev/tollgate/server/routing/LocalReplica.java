@@ -33,6 +33,7 @@ public interface LocalReplica extends AutoCloseable {
         return false;
     }
 
+    /** Large events end the page early, so only an empty one marks the end. */
     List<Event> events(long after, int limit);
 
     /** The sums of its history over that time, or null if they take longer than one request should. */

@@ -9,6 +9,7 @@ import dev.tollgate.replica.store.Position;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -128,12 +129,16 @@ final class ReplicaHandler {
 
     private byte[] page(Envelope.EventRange range) {
         Buffer page = Buffer.buffer("{\"events\":[");
-        String separator = "";
-        for (Event event : replica.events(range.after(), range.limit())) {
-            page.appendString(separator).appendBytes(Json.bytes(event));
-            separator = ",";
-            if (page.length() >= FULL_PAGE_BYTES) {
-                break;
+        int count = 0;
+        for (List<Event> events = replica.events(range.after(), range.limit());
+                !events.isEmpty();
+                events = replica.events(range.after() + count, range.limit() - count)) {
+            for (Event event : events) {
+                byte[] json = Json.bytes(event);
+                if (count > 0 && page.length() + json.length + ",]}".length() > FULL_PAGE_BYTES) {
+                    return page.appendString("]}").getBytes();
+                }
+                page.appendString(count++ == 0 ? "" : ",").appendBytes(json);
             }
         }
         return page.appendString("]}").getBytes();

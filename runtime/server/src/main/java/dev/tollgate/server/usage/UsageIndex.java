@@ -33,7 +33,7 @@ public final class UsageIndex implements AutoCloseable {
     /** In the background it rests this many times as long as it works, and so leaves the cores to the queries. */
     private static final int REST = 19;
 
-    /** Up to {@code limit} events that follow {@code after}. */
+    /** Up to {@code limit} events that follow {@code after}. Only an empty page marks the end. */
     public interface History {
         List<Event> events(long after, int limit);
     }

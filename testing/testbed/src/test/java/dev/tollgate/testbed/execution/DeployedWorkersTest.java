@@ -44,7 +44,9 @@ class DeployedWorkersTest {
     @Timeout(120)
     void theyServeOnlyThoseWhoShowACertificateOfTheCluster(@TempDir Path kit) throws Exception {
         Hosts hosts = new Hosts(
-                Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")), Map.of());
+                Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")),
+                Map.of(),
+                null);
         List<Seat> seats = Kit.write(
                         kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null, null))
                 .toStart()

@@ -1,0 +1,88 @@
+package dev.tollgate.model;
+
+import java.util.Collection;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** About how many bytes of heap a value takes, erring high. Whatever holds values that clients shape counts these. */
+public final class Footprint {
+    /** An object with a few fields, and the reference to it. */
+    public static final long OBJECT_BYTES = 48;
+
+    private static final long EVENT_BYTES = 512;
+
+    private Footprint() {}
+
+    /** Of its lists and texts, but for its ID. */
+    public static long of(@Nullable Query query) {
+        if (query == null) {
+            return 0;
+        }
+        long bytes = of(query.tenant()) + of(query.replaces()) + of(query.computeSites());
+        for (Map.Entry<String, String> label : query.labels().entrySet()) {
+            bytes += OBJECT_BYTES + of(label.getKey()) + of(label.getValue());
+        }
+        for (Input input : query.inputs()) {
+            bytes += OBJECT_BYTES + of(input.name()) + of(input.group()) + of(input.sites()) + of(input.allowedSites());
+        }
+        return bytes;
+    }
+
+    public static long of(Decision decision) {
+        if (decision instanceof Decision.Admission admission) {
+            return of(admission.id()) + of(admission.placement());
+        }
+        Decision.Rejection rejection = (Decision.Rejection) decision;
+        long bytes = of(rejection.id()) + of(rejection.message());
+        for (Decision.Blocker blocker : rejection.blockedBy()) {
+            bytes += OBJECT_BYTES + of(blocker.resource());
+        }
+        return bytes;
+    }
+
+    /** Routes share their sites' names. */
+    public static long of(Placement placement) {
+        long bytes = OBJECT_BYTES
+                * (placement.reserved().millicores().size()
+                        + placement.reserved().kbps().size());
+        for (Placement.Part part : placement.parts()) {
+            bytes += 2 * OBJECT_BYTES
+                    + Long.BYTES
+                            * (long) (part.route().size() + part.resultRoute().size());
+        }
+        return bytes;
+    }
+
+    public static long of(@Nullable Actual actual) {
+        return actual == null || actual.linkBytes() == null
+                ? 0
+                : OBJECT_BYTES * actual.linkBytes().size()
+                        + of(actual.linkBytes().keySet());
+    }
+
+    public static long of(Event event) {
+        if (event instanceof Event.Admit admit) {
+            return EVENT_BYTES + of(admit.query()) + of(admit.decision());
+        } else if (event instanceof Event.Reject reject) {
+            return EVENT_BYTES + of(reject.query()) + of(reject.decision());
+        } else if (event instanceof Event.Release release) {
+            return EVENT_BYTES + of(release.actual());
+        }
+        return EVENT_BYTES
+                + (event instanceof Event.Amend amend ? of(amend.charter().resources()) : 0);
+    }
+
+    public static long of(@Nullable Collection<String> texts) {
+        long bytes = 0;
+        if (texts != null) {
+            for (String text : texts) {
+                bytes += of(text);
+            }
+        }
+        return bytes;
+    }
+
+    public static long of(@Nullable String text) {
+        return text == null || text.isEmpty() ? 0 : OBJECT_BYTES + (long) Character.BYTES * text.length();
+    }
+}
