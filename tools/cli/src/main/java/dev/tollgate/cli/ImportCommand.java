@@ -63,7 +63,7 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--decimal", paramLabel = "point|comma", description = "The decimal mark in CSV.")
     Spelling.@Nullable Decimal decimal;
 
-    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "How to read a date such as 01/02/2026.")
+    @Option(names = "--date-order", paramLabel = "dmy|mdy|ymd", description = "How to read a date such as 01/02/2026.")
     Spelling.@Nullable DateOrder dateOrder;
 
     @Option(

@@ -9,12 +9,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A query log with one row for each query. */
 final class CsvLog {
     private static final Column ID = Column.of("id", "query_id", "job_id");
-    private static final Column START = Column.of("start", "start_time", "create_time", "creation_time");
+    private static final Column START = Column.of("start", "start_time");
+    private static final Column CREATED = Column.of("create_time", "creation_time");
     private static final Column END = Column.of("end", "end_time");
     private static final Column DURATION = Column.of("duration_s", "duration_seconds");
     private static final Column DURATION_MS = Column.of("duration_ms");
@@ -34,10 +37,14 @@ final class CsvLog {
     private static final List<Column> NUMBERS =
             List.of(DURATION, DURATION_MS, CPU, CPU_MS, GB, BYTES, OUTPUT, OUTPUT_BYTES, VALUE);
 
+    /** Slurm lists a job's steps after it, and counts their time in the job's. */
+    private static final Pattern STEP = Pattern.compile("(\\d+([_+]\\d+)?)\\.(batch|extern|interactive|\\d+)");
+
     private final Sheet sheet;
     private final Numbers numbers;
     private final Times times;
     private final String fileKey;
+    private String lastJob = "";
 
     private CsvLog(Sheet sheet, Spelling spelling, int fileNumber) throws IOException {
         this.sheet = sheet;
@@ -47,6 +54,7 @@ final class CsvLog {
         List<Column> numeric = NUMBERS.stream().filter(sheet::has).toList();
         sheet.forEachRow(row -> {
             numeric.forEach(column -> numbers.learn(sheet.optional(row, column)));
+            times.learn(sheet.optional(row, CREATED));
             times.learn(sheet.optional(row, START));
             times.learn(sheet.optional(row, END));
         });
@@ -56,27 +64,48 @@ final class CsvLog {
         Sheet sheet = Sheet.open(
                 file,
                 spelling.encoding(),
-                List.of(List.of(START), List.of(DURATION, DURATION_MS, END), List.of(CPU, CPU_MS), List.of(TABLES)),
+                List.of(
+                        List.of(START, CREATED),
+                        List.of(DURATION, DURATION_MS, END),
+                        List.of(CPU, CPU_MS),
+                        List.of(TABLES)),
                 List.of(ID, DAYS, GB, BYTES, OUTPUT, OUTPUT_BYTES, TENANT, USER, SITE, VALUE));
         if (!sheet.unused().isEmpty()) {
             trace.note("Columns of " + file + " that are not used: " + String.join(", ", sheet.unused()));
         }
         CsvLog log = new CsvLog(sheet, spelling, fileNumber);
-        sheet.forEachRow(row -> trace.add(file, row.line(), () -> log.query(row)));
+        sheet.forEachRow(row -> {
+            if (log.isStepOfLastJob(row)) {
+                trace.leaveOut("a step of a job");
+            } else {
+                trace.add(file, row.line(), () -> log.query(row));
+            }
+        });
+    }
+
+    private boolean isStepOfLastJob(Row row) {
+        String id = sheet.optional(row, ID);
+        Matcher step = STEP.matcher(id);
+        if (step.matches() && step.group(1).equals(lastJob)) {
+            return true;
+        }
+        lastJob = id;
+        return false;
     }
 
     private LoggedQuery query(Row row) {
         sheet.checkWidth(row);
-        Instant start = instant(row, START);
+        Instant start = instant(row, sheet.has(START) ? START : CREATED);
+        List<String> tables = sheet.list(row, TABLES);
         Integer days = days(row);
         return new LoggedQuery(
                 sheet.has(ID) ? sheet.required(row, ID) : fileKey + ".line" + row.line(),
-                start,
+                text(row, CREATED) == null ? start : instant(row, CREATED),
                 sheet.has(DURATION) || sheet.has(DURATION_MS)
                         ? seconds(row, DURATION, DURATION_MS)
                         : Duration.between(start, instant(row, END)).toMillis() / 1e3,
-                seconds(row, CPU, CPU_MS),
-                sheet.list(row, TABLES).stream()
+                tables.isEmpty() ? 0 : seconds(row, CPU, CPU_MS),
+                tables.stream()
                         .map(table -> new LoggedQuery.Scan(List.of(table), null, days))
                         .toList(),
                 gb(row, GB, BYTES),

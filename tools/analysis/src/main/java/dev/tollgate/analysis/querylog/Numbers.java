@@ -4,6 +4,7 @@ import dev.tollgate.analysis.querylog.Spelling.Decimal;
 import dev.tollgate.model.InvalidInputException;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,9 @@ final class Numbers {
     private static final Pattern WITH_POINT = form("\\.", ",");
     private static final Pattern WITH_COMMA = form(",", "\\.");
     private static final Pattern SPACERS = Pattern.compile("[ '’]");
-    private static final Pattern CLOCK = Pattern.compile("\\d{1,5}:[0-5]\\d:[0-5]\\d([.,]\\d+)?");
+    /** Two parts need a fraction, since 08:30 may be hours or minutes. */
+    private static final Pattern CLOCK = Pattern.compile(
+            "((?<days>\\d{1,4})-(?=\\d\\d:\\d\\d:))?(?<time>\\d{1,5}:[0-5]\\d(:[0-5]\\d([.,]\\d+)?|[.,]\\d+))");
 
     private final @Nullable Decimal stated;
     private final boolean commasBetweenCells;
@@ -54,16 +57,17 @@ final class Numbers {
         throw new InvalidInputException(column, "is '" + text + "'. Give a number of 0 or more, with no unit.");
     }
 
-    /** A number, or hours:minutes:seconds. */
+    /** A number, or [[days-]hours:]minutes:seconds. */
     double seconds(String column, String text) {
-        if (!CLOCK.matcher(text).matches()) {
+        Matcher clock = CLOCK.matcher(text);
+        if (!clock.matches()) {
             return number(column, text);
         }
         double seconds = 0;
-        for (String part : text.split(":", -1)) {
+        for (String part : clock.group("time").split(":", -1)) {
             seconds = 60 * seconds + Double.parseDouble(part.replace(',', '.'));
         }
-        return seconds;
+        return seconds + (clock.group("days") == null ? 0 : 86_400.0 * Integer.parseInt(clock.group("days")));
     }
 
     private double settle(String column, String text, double byPoint, double byComma) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sheet {
     private static final int MOST_TITLE_LINES = 50;
-    private static final Pattern NOT_A_WORD = Pattern.compile("[^a-z0-9]");
+    private static final Pattern NOT_A_WORD = Pattern.compile("[^\\p{L}\\p{N}]");
+
+    /** The unit of seconds stands apart, as in {@code cpu_s}, {@code CPU (s)} or {@code cpuS}. {@code CPUs} is a plural. */
+    private static final Pattern IN_SECONDS = Pattern.compile("(?s).*([^\\p{L}\\p{N}][sS]|\\p{Ll}S)[^\\p{L}\\p{N}]*");
+
     private static final Pattern LIST_MARKS = Pattern.compile("[\\s,;|\\[\\]{}]+");
     private static final Pattern QUOTES = Pattern.compile("[\"'`]");
 
@@ -70,6 +75,9 @@ final class Sheet {
     /** The header is the first line that has all the required columns. Of each list of them, one is enough. */
     static Sheet open(Path file, @Nullable Charset encoding, List<List<Column>> required, List<Column> optional)
             throws IOException {
+        if (Files.exists(file) && !Files.isRegularFile(file)) {
+            throw new InvalidInputException("", file + " is not a plain file, and CSV is read twice. Save it as one.");
+        }
         List<Column> columns = Stream.concat(required.stream().flatMap(List::stream), optional.stream())
                 .toList();
         Sheet likeliest = null;
@@ -259,6 +267,7 @@ final class Sheet {
     }
 
     private static String word(String name) {
-        return NOT_A_WORD.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+        return NOT_A_WORD.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("")
+                + (IN_SECONDS.matcher(name).matches() ? "." : "");
     }
 }

@@ -25,6 +25,7 @@ public record Spelling(
 
     public enum DateOrder {
         DMY,
-        MDY
+        MDY,
+        YMD
     }
 }

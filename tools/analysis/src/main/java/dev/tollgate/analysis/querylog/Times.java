@@ -45,11 +45,18 @@ final class Times {
         if (!date.lookingAt()) {
             return;
         }
-        if (date.group(2).equals(".") || Integer.parseInt(date.group(1)) > 12) {
+        if (date.group(2).equals(".") || (Integer.parseInt(date.group(1)) > 12 && !mayBeginWithYear(date))) {
             seen.add(DateOrder.DMY);
         } else if (Integer.parseInt(date.group(3)) > 12) {
             seen.add(DateOrder.MDY);
         }
+    }
+
+    /** 26/03/17 is in 2026 in Spark's logs, and in 2017 in Britain. */
+    private static boolean mayBeginWithYear(Matcher date) {
+        return date.group(1).length() == 2
+                && Integer.parseInt(date.group(3)) <= 12
+                && Integer.parseInt(date.group(4)) <= 31;
     }
 
     Instant instant(String column, String text) {
@@ -97,11 +104,14 @@ final class Times {
         DateOrder order = spelling.dateOrder() == null && seen.size() == 1
                 ? seen.iterator().next()
                 : spelling.dateOrder();
-        if (order == null && first != second) {
+        if (order == DateOrder.YMD && date.group(4).length() == 2) {
+            return LocalDate.of(2000 + first, second, year - 2000);
+        }
+        if (order == DateOrder.YMD || (order == null && (first != second || mayBeginWithYear(date)))) {
             throw new InvalidInputException(
                     column,
-                    "has the date '" + text + "', and the file does not show whether days or months come first."
-                            + " Give --date-order dmy or --date-order mdy.");
+                    "has the date '" + text + "', and the file does not show whether days, months or years come first."
+                            + " Give --date-order dmy, mdy or ymd.");
         }
         return order == DateOrder.DMY ? LocalDate.of(year, second, first) : LocalDate.of(year, first, second);
     }

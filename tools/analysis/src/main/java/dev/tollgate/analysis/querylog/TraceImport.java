@@ -128,13 +128,17 @@ public final class TraceImport implements Closeable {
         listener.note(text);
     }
 
+    void leaveOut(String reason) {
+        leftOut.merge(reason, 1L, Long::sum);
+    }
+
     void add(Path file, long line, Supplier<@Nullable LoggedQuery> row) {
         listener.progress(++rows);
         try {
             LoggedQuery logged = row.get();
             Query query = logged == null ? null : maker.query(logged);
             if (logged == null || query == null) {
-                leftOut.merge(logged == null ? "not a completed query" : "read no table", 1L, Long::sum);
+                leaveOut(logged == null ? "not a completed query" : "read no table");
                 return;
             }
             if (estate != null) {
@@ -157,7 +161,7 @@ public final class TraceImport implements Closeable {
 
     private void repeated(Row kept, Row row) {
         if (kept.atNanos() == row.atNanos() && Arrays.equals(kept.query(), row.query())) {
-            leftOut.merge("logged twice", 1L, Long::sum);
+            leaveOut("logged twice");
         } else {
             String problem = "repeats '" + row.id() + "' with other details. Give each query its own ID.";
             listener.fault(locate(files.get(row.file()), row.line(), new InvalidInputException("id", problem)));

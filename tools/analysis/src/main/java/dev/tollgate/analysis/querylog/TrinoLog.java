@@ -29,46 +29,57 @@ final class TrinoLog {
 
     private static final String KAFKA_WRAPPER = "eventPayload";
 
+    private static final int LOOKAHEAD_CHARS = 8192;
+
     private TrinoLog() {}
 
     static void read(Path file, Catalog catalog, TraceImport trace) throws IOException {
-        try {
-            if (spansLines(file)) {
-                readStream(file, catalog, trace);
+        try (BufferedReader text = open(file)) {
+            if (spansLines(text)) {
+                readStream(file, text, catalog, trace);
             } else {
-                readLines(file, catalog, trace);
+                readLines(file, text, catalog, trace);
             }
         } catch (CharacterCodingException fault) {
             throw new InvalidInputException("", file + " is not Unicode text. Unpack it, or save it as UTF-8.");
         }
     }
 
-    private static boolean spansLines(Path file) throws IOException {
-        try (BufferedReader lines = open(file)) {
-            String line = lines.readLine();
-            while (line != null && line.isBlank()) {
-                line = lines.readLine();
-            }
-            return line != null && (line.strip().equals("{") || line.strip().startsWith("["));
+    /** It only looks ahead, since a pipe cannot be opened again. */
+    private static boolean spansLines(BufferedReader text) throws IOException {
+        text.mark(LOOKAHEAD_CHARS + 1);
+        char[] start = new char[LOOKAHEAD_CHARS];
+        int length = 0;
+        for (int more = 0; more >= 0 && length < start.length; ) {
+            more = text.read(start, length, start.length - length);
+            length += Math.max(0, more);
         }
+        text.reset();
+        String first = new String(start, 0, length)
+                .strip()
+                .lines()
+                .findFirst()
+                .orElse("")
+                .strip();
+        return first.equals("{") || first.startsWith("[");
     }
 
     /** A damaged line, such as the last of a log that is still being written, costs only itself. */
-    private static void readLines(Path file, Catalog catalog, TraceImport trace) throws IOException {
-        try (BufferedReader lines = open(file)) {
-            long number = 0;
-            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                number++;
-                String json = line;
-                if (!json.isBlank()) {
-                    trace.add(file, number, () -> query(parse(json), catalog));
-                }
+    private static void readLines(Path file, BufferedReader lines, Catalog catalog, TraceImport trace)
+            throws IOException {
+        long number = 0;
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            number++;
+            String json = line;
+            if (!json.isBlank()) {
+                trace.add(file, number, () -> query(parse(json), catalog));
             }
         }
     }
 
-    private static void readStream(Path file, Catalog catalog, TraceImport trace) throws IOException {
-        try (JsonParser parser = MAPPER.createParser(open(file))) {
+    private static void readStream(Path file, BufferedReader text, Catalog catalog, TraceImport trace)
+            throws IOException {
+        try (JsonParser parser = MAPPER.createParser(text)) {
             try {
                 for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                     if (token != JsonToken.START_ARRAY && token != JsonToken.END_ARRAY) {

@@ -12,10 +12,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceImportTest {
     private static final Path EXAMPLES = Path.of("../../examples/import");
@@ -102,6 +106,74 @@ class TraceImportTest {
                         fault -> assertThat(fault).contains("line 6 ", "7 cells"),
                         fault -> assertThat(fault).contains("line 7 ", "2026-02-30"),
                         fault -> assertThat(fault).contains("line 9 ", "repeats"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cores", "CPUs", "CPUS"})
+    void aCountOfCoresIsNotTakenForSeconds(String title) throws IOException {
+        String log = "start,duration_s," + title + ",cpu_ms,tables\n2026-03-17 09:00,120,64,7200000,hive.web.x\n";
+        assertThat(read("a.csv", log).trace().get(0).query().cores()).isEqualTo(60);
+    }
+
+    @Test
+    void microsecondsAreNotTakenForSeconds() {
+        assertThatThrownBy(() -> read("a.csv", "start,Duration (µs),cpu_s,tables\n2026-03-17 09:00,12,1,hive.web.x\n"))
+                .hasMessageContaining("lacks the columns duration_s");
+    }
+
+    @Test
+    void aDateThatMayBeginWithItsYearIsNotGuessed() throws IOException {
+        assertThat(read("a.csv", HEADER + "a,26/03/17 23:59,1,1,hive.web.x,t\n").faults())
+                .singleElement()
+                .asString()
+                .contains("--date-order");
+        Times times = new Times(new Spelling(null, null, Spelling.DateOrder.YMD, ZoneOffset.UTC));
+        assertThat(times.instant("start", "26/03/17 23:59")).isEqualTo("2026-03-17T23:59:00Z");
+    }
+
+    @Test
+    @Timeout(60)
+    void eventsFromAPipeAreAllRead() throws Exception {
+        Path events = EXAMPLES.resolve("trino-events.jsonl");
+        Path pipe = folder.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        // A second opening finds the pipe empty.
+        Process writer = new ProcessBuilder(
+                        "sh", "-c", "cat \"$0\" >\"$1\"; : >\"$1\"", events.toString(), pipe.toString())
+                .start();
+        try {
+            assertThat(read(pipe).trace()).isEqualTo(read(events).trace());
+        } finally {
+            writer.destroy();
+        }
+    }
+
+    @Test
+    void readsSlurmsJobsOnceAndInItsClocks() throws IOException {
+        Imported all = read("sacct.txt", """
+                JobID|Start|duration_s|cpu_s|tables
+                71|2026-03-02T09:00:00|7-04:00:00|08:30.250|hive.web.x
+                71.batch|2026-03-02T09:00:00|7-04:00:00|00:30.000|hive.web.x
+                71.0|2026-03-02T09:00:00|7-04:00:00|08:00.250|hive.web.x
+                72.1|2026-03-02T09:00:01|00:09:00|00:18:00|hive.web.x
+                """);
+        assertThat(all.faults()).isEmpty();
+        assertThat(all.leftOut()).isEqualTo(Map.of("a step of a job", 2L));
+        assertThat(all.trace()).extracting(TraceLine::runsS).containsExactly(7 * 86_400 + 4 * 3600.0, 540.0);
+    }
+
+    @Test
+    void aQueryArrivesWhenItWasCreatedAndOneWithNoTableNeedsNoCpu() throws IOException {
+        Imported all = read("jobs.csv", """
+                job_id,creation_time,start_time,end_time,total_slot_ms,tables
+                a,2026-03-02 09:00,2026-03-02 09:00,2026-03-02 09:10,9000,hive.web.x
+                b,2026-03-02 09:00,2026-03-02 09:10,2026-03-02 09:20,9000,hive.web.x
+                c,2026-03-02 09:00,2026-03-02 09:00,2026-03-02 09:01,,
+                """);
+        assertThat(all.faults()).isEmpty();
+        assertThat(all.trace()).extracting(TraceLine::atS).containsExactly(0.0, 0.0);
+        assertThat(all.trace()).extracting(TraceLine::runsS).containsExactly(600.0, 600.0);
     }
 
     @Test
