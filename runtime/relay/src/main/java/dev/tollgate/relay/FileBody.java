@@ -4,21 +4,27 @@ import dev.tollgate.relay.hop.Body;
 import io.vertx.core.Future;
 import io.vertx.core.WorkerExecutor;
 import io.vertx.core.buffer.Buffer;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
-/** A range of an open file. */
+/** A range of one version of a file. It fails as soon as the file changes, so no byte of another version is sent. */
 final class FileBody implements Body {
+    private final Path path;
+    private final FileVersion version;
     private final FileChannel file;
     private final WorkerExecutor disk;
     private final long end;
     private volatile long position;
     private volatile byte[] chunk = new byte[0];
 
-    FileBody(FileChannel file, ByteRange range, WorkerExecutor disk) {
-        this.file = file;
+    FileBody(Path path, FileVersion version, ByteRange range, WorkerExecutor disk) throws IOException {
+        this.path = path;
+        this.version = version;
+        file = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
         this.disk = disk;
         position = range.from();
         end = range.from() + range.length();
@@ -35,8 +41,8 @@ final class FileBody implements Body {
         chunk = into;
         long from = position;
         int got = file.read(ByteBuffer.wrap(into, 0, length), from);
-        if (got <= 0) {
-            throw new EOFException("The file has become shorter.");
+        if (got <= 0 || !version.equals(FileVersion.of(path))) {
+            throw new IOException("The file has changed.");
         }
         position = from + got;
         return Buffer.buffer(got).appendBytes(into, 0, got);

@@ -2,108 +2,147 @@ package dev.tollgate.relay;
 
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
-import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Future;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one query's lease for one token, and stops that token's reads when the lease ends. */
+/** Follows one query's lease for one token until it ends, and then stops that token's reads. */
 final class LeaseWatch {
     /** How long after a completion, a cancellation or a revoked token the bytes may still flow. */
-    static final long REFRESH_MS = 1000;
+    private static final long REFRESH_MS = 1000;
 
     /** Reads that come in bursts should not each wait for the cluster. */
     private static final long FOLLOW_IDLE_MS = 10_000;
 
-    private final Supplier<Future<QueryRecord>> ask;
-    private final Function<Placement, Permit> permits;
-    private final Set<Runnable> openReads = new HashSet<>();
+    /** A query that reads nothing is asked about only to learn when its traffic may be forgotten. */
+    private static final long DORMANT_REFRESH_MS = 30_000;
+
+    private final Records.Holder holder;
+    private final Records records;
+    private final Permits permits;
+    private final Set<Pump> openReads = new HashSet<>();
     private @Nullable Future<Permit> asking;
     private @Nullable Permit permit;
+    private boolean awaitsAnswer;
+    private boolean refused;
     private long askedAtMs;
     private long usedAtMs = Monotonic.millis();
     private long heldUntilMs = Long.MIN_VALUE;
 
-    LeaseWatch(Supplier<Future<QueryRecord>> ask, Function<Placement, Permit> permits) {
-        this.ask = ask;
+    LeaseWatch(Records.Holder holder, Records records, Permits permits) {
+        this.holder = holder;
+        this.records = records;
         this.permits = permits;
     }
 
     /** Fails unless the lease is held. */
     synchronized Future<Permit> permit() {
-        return permit != null && isHeld() ? Future.succeededFuture(permit) : refresh();
+        return permit != null && isFollowed() ? Future.succeededFuture(permit) : refresh();
+    }
+
+    /** The read is stopped when the lease ends. */
+    synchronized void guard(Pump read) {
+        openReads.add(read);
+        read.over().onComplete(over -> forget(read));
+        if (!isHeld()) {
+            read.abort(endOfLease());
+        }
+    }
+
+    /** Whether the lease is held, by recent news. */
+    synchronized boolean isFollowed() {
+        return isHeld() && (!openReads.isEmpty() || Monotonic.millis() - usedAtMs <= FOLLOW_IDLE_MS);
+    }
+
+    /** Called many times a second, until it returns false. */
+    synchronized boolean step() {
+        long now = Monotonic.millis();
+        if (!isHeld()) {
+            openReads.forEach(read -> read.abort(endOfLease()));
+        }
+        if (!awaitsAnswer && (refused || permit == null)) {
+            if (permit != null) {
+                permits.retire(permit);
+            }
+            return false;
+        }
+        if (now - askedAtMs >= (isFollowed() ? Math.min(REFRESH_MS, heldUntilMs - now) : DORMANT_REFRESH_MS)) {
+            refresh();
+        }
+        return true;
     }
 
     private Future<Permit> refresh() {
-        if (asking == null || asking.isComplete()) {
+        if (asking == null || !awaitsAnswer) {
             long sentMs = Monotonic.millis();
             askedAtMs = sentMs;
-            asking = ask.get().map(record -> hear(record, sentMs)).recover(this::fail);
+            awaitsAnswer = true;
+            Future<Query> query = permit == null ? records.query(holder) : Future.succeededFuture();
+            asking = records.record(holder)
+                    .compose(record -> {
+                        Held held = held(record);
+                        return query.map(asked -> hear(held, asked, sentMs));
+                    })
+                    .recover(this::fail);
         }
         return asking;
     }
 
-    private synchronized Permit hear(QueryRecord record, long sentMs) {
+    private record Held(Decision.Admission admission, double remainingS) {}
+
+    private static Held held(QueryRecord record) {
         Lease lease = record.lease();
         if (!(record.decision() instanceof Decision.Admission admission) || lease == null) {
             throw new ReadRefusal(409, record.id() + " was rejected.");
         }
-        if (!record.mayRun()) {
+        if (lease.state() != Lease.State.HELD) {
             throw new ReadRefusal(
                     409,
                     "The lease of " + record.id() + " is "
                             + lease.state().name().toLowerCase(Locale.ROOT) + ".");
         }
-        heldUntilMs = sentMs + (long) (1000 * lease.remainingS());
-        permit = permits.apply(admission.placement());
+        return new Held(admission, lease.remainingS());
+    }
+
+    private synchronized Permit hear(Held held, Query query, long sentMs) {
+        if (permit == null) {
+            permit = permits.issue(query, held.admission.placement());
+        }
+        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
+        awaitsAnswer = false;
+        refused = false;
         return permit;
     }
 
     /** A cluster that does not answer takes nothing from the time that it has promised. */
     private synchronized Future<Permit> fail(Throwable fault) {
+        awaitsAnswer = false;
         if (fault instanceof ReadRefusal) {
             heldUntilMs = Long.MIN_VALUE;
+            refused = true;
             return Future.failedFuture(fault);
         }
         return Future.failedFuture(
                 new ReadRefusal(503, "The cluster does not confirm the lease: " + fault.getMessage()));
     }
 
-    synchronized void opened(Runnable stop) {
-        openReads.add(stop);
-    }
-
-    synchronized void closed(Runnable stop) {
-        openReads.remove(stop);
+    private synchronized void forget(Pump read) {
+        openReads.remove(read);
         usedAtMs = Monotonic.millis();
     }
 
-    synchronized boolean isHeld() {
+    private String endOfLease() {
+        return refused ? "its lease has ended" : "the cluster has not confirmed its lease in time";
+    }
+
+    private boolean isHeld() {
         return Monotonic.millis() < heldUntilMs;
-    }
-
-    synchronized boolean isIdle() {
-        return openReads.isEmpty() && (!isHeld() || Monotonic.millis() - usedAtMs > FOLLOW_IDLE_MS);
-    }
-
-    /** Called many times a second. */
-    void step() {
-        List<Runnable> stops;
-        synchronized (this) {
-            long now = Monotonic.millis();
-            if (isHeld() && now - askedAtMs >= Math.min(REFRESH_MS, heldUntilMs - now)) {
-                refresh();
-            }
-            stops = isHeld() ? List.of() : List.copyOf(openReads);
-        }
-        stops.forEach(Runnable::run);
     }
 }

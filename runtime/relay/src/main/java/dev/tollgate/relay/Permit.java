@@ -1,109 +1,137 @@
 package dev.tollgate.relay;
 
 import dev.tollgate.model.Placement;
-import dev.tollgate.model.Resource;
+import dev.tollgate.model.Query;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.relay.hop.ReadRoute;
+import dev.tollgate.relay.hop.Slots;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
-/** What one admitted query may read at this site, and what it has read. It reads no clock, and any thread may use it. */
+/** What one admitted query may read at this site. It reads no clock, and any thread may use it. */
 final class Permit {
     private static final double BYTES_PER_KBIT = 125;
 
-    private final String id;
+    final String id;
+    final String tenant;
+    final Traffic traffic;
+    final Slots.Owner owner;
+
     private final String site;
-    private final Placement placement;
-    private final double scale;
-    private final Map<String, Long> linkBytes = new TreeMap<>();
-    private final Map<Choice, Dealt> dealt = new HashMap<>();
+    private final long allowedBytes;
+    private final Map<Allowances.Transfer, List<Route>> routes = new HashMap<>();
+
+    /** A link, named also by the site that sends on it. */
+    private record Link(String name, String from, double bytesPerS, long allowedBytes, LongAdder delivered) {}
 
     /** One of the routes that an input, or its output, may take. */
-    record Choice(int input, boolean output, List<String> sites) {}
+    final class Route {
+        private final List<Link> links;
+        private final double share;
+        private final AtomicInteger opening = new AtomicInteger();
+        private final AtomicLong dealtBytes = new AtomicLong();
 
-    private static final class Dealt {
-        long bytes;
-        int opening;
-    }
+        private Route(List<Link> links, double share) {
+            this.links = links;
+            this.share = share;
+        }
 
-    Permit(String id, String site, Placement placement, double scale) {
-        this.id = id;
-        this.site = site;
-        this.placement = placement;
-        this.scale = scale;
-    }
-
-    Choice chooseForInput(int input) {
-        return choose(input, false, part -> part.site().equals(site), Placement.Part::route);
-    }
-
-    Choice chooseForOutput(int input, String ranAt) {
-        return choose(
-                input,
-                true,
-                part -> part.site().equals(ranAt)
-                        && part.resultRoute().get(part.resultRoute().size() - 1).equals(site),
-                Placement.Part::resultRoute);
-    }
-
-    /** The route that is furthest behind its share. Call {@link #opened} once the read's size is known. */
-    private synchronized Choice choose(
-            int input, boolean output, Predicate<Placement.Part> ours, Function<Placement.Part, List<String>> way) {
-        Map<Choice, Double> shares = placement.parts().stream()
-                .filter(part -> part.input() == input && ours.test(part))
-                .collect(Collectors.groupingBy(
-                        part -> new Choice(input, output, way.apply(part)),
-                        Collectors.summingDouble(Placement.Part::share)));
-        Choice chosen = shares.entrySet().stream()
-                .min(Comparator.<Map.Entry<Choice, Double>>comparingDouble(one ->
-                        (dealtTo(one.getKey()).opening + 1.0) * (dealtTo(one.getKey()).bytes + 1.0) / one.getValue()))
-                .map(Map.Entry::getKey)
-                .orElseThrow(() -> new ReadRefusal(
-                        403,
-                        "The placement of " + id + " brings no such " + (output ? "output of input " : "input ") + input
-                                + " to " + site + ". Read it at a site that the placement names."));
-        dealtTo(chosen).opening++;
-        return chosen;
-    }
-
-    synchronized void opened(Choice choice, long bytes) {
-        dealtTo(choice).opening--;
-        dealtTo(choice).bytes += bytes;
-    }
-
-    private Dealt dealtTo(Choice choice) {
-        return dealt.computeIfAbsent(choice, absent -> new Dealt());
-    }
-
-    ReadRoute route(Choice choice) {
-        List<String> sites = choice.sites;
-        List<ReadRoute.Stop> stops = new ArrayList<>();
-        for (int stop = 0; stop + 1 < sites.size(); stop++) {
-            String link = Resource.linkName(sites.get(stop), sites.get(stop + 1));
-            long kbps = placement.reserved().kbps().getOrDefault(link, 0L);
-            if (kbps == 0) {
-                throw new ReadRefusal(403, id + " has reserved nothing on " + link + ". Give the input its gb.");
+        /** Call {@link #opened} once the read's size is known. */
+        ReadRoute open() {
+            List<ReadRoute.Stop> stops = new ArrayList<>();
+            for (Link link : links) {
+                if (link.bytesPerS == 0) {
+                    throw new ReadRefusal(
+                            403, id + " has reserved nothing on " + link.name + ". Give the input its gb.");
+                }
+                var allowance = new ReadRoute.Allowance(link.allowedBytes, link.delivered.sum());
+                stops.add(new ReadRoute.Stop(link.from, null, link.bytesPerS, allowance));
             }
-            stops.add(new ReadRoute.Stop(sites.get(stop), null, kbps * BYTES_PER_KBIT / scale));
+            stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, traffic.chargedBytes())));
+            opening.incrementAndGet();
+            return ReadRoute.of(id, tenant, stops).tallied(traffic.tally());
         }
-        stops.add(new ReadRoute.Stop(site, null, 0));
-        return ReadRoute.of(id, stops);
+
+        void opened(long bytes) {
+            dealtBytes.addAndGet(bytes);
+            opening.decrementAndGet();
+        }
+
+        /** A read within the site is free. */
+        void charge(long bytes) {
+            if (!links.isEmpty() && !traffic.tryCharge(bytes, allowedBytes)) {
+                throw ReadRefusal.beyondAllowance(id, allowedBytes, "to " + site);
+            }
+        }
+
+        void refund(long bytes) {
+            traffic.refund(links.isEmpty() ? 0 : bytes);
+        }
+
+        void delivered(int bytes) {
+            links.forEach(link -> link.delivered.add(bytes));
+        }
+
+        private double lead() {
+            return (opening.get() + 1.0) * (dealtBytes.get() + 1.0) / share;
+        }
     }
 
-    synchronized void count(Choice choice, long bytes) {
-        for (int stop = 0; stop + 1 < choice.sites.size(); stop++) {
-            linkBytes.merge(Resource.linkName(choice.sites.get(stop), choice.sites.get(stop + 1)), bytes, Long::sum);
-        }
+    Permit(Query query, Placement placement, String site, double scale, Traffic traffic) {
+        id = query.id();
+        tenant = query.tenant();
+        owner = new Slots.Owner(tenant, id);
+        this.site = site;
+        this.traffic = traffic;
+        Allowances allowances = new Allowances(query, placement, scale);
+        allowedBytes = allowances.atSite(site);
+        allowances.routes.forEach((transfer, shares) -> {
+            if (transfer.site().equals(site)) {
+                List<Route> own = new ArrayList<>();
+                shares.forEach((sites, share) -> own.add(new Route(links(sites, placement, allowances, scale), share)));
+                routes.put(transfer, own);
+            }
+        });
     }
 
-    synchronized Map<String, Long> linkBytes() {
-        return new TreeMap<>(linkBytes);
+    /** The route that is furthest behind its share, and then the main route, for a read that is too large for that. */
+    List<Route> choose(int input, @Nullable String ranAt) {
+        List<Route> all = routes.get(new Allowances.Transfer(input, ranAt, site));
+        if (all == null) {
+            throw new ReadRefusal(
+                    403,
+                    "The placement of " + id + " brings no such " + (ranAt == null ? "input " : "output of input ")
+                            + input + " to " + site + ". Read it at a site that the placement names.");
+        }
+        Route behind = Collections.min(all, Comparator.comparingDouble(Route::lead));
+        Route main = Collections.max(all, Comparator.comparingDouble(route -> route.share));
+        return behind.equals(main) ? List.of(main) : List.of(behind, main);
+    }
+
+    /** A generous estimate, with its {@link LeaseWatch}. */
+    long heapBytes() {
+        return 2048
+                + routes.values().stream()
+                        .flatMap(List::stream)
+                        .mapToLong(route -> 256 * (1L + route.links.size()))
+                        .sum();
+    }
+
+    private List<Link> links(List<String> sites, Placement placement, Allowances allowances, double scale) {
+        List<Link> links = new ArrayList<>();
+        for (String name : Allowances.links(sites)) {
+            double bytesPerS = placement.reserved().kbps().getOrDefault(name, 0L) * BYTES_PER_KBIT / scale;
+            links.add(new Link(
+                    name, sites.get(links.size()), bytesPerS, allowances.onLink(name), traffic.delivered(name)));
+        }
+        return links;
     }
 }

@@ -3,10 +3,8 @@ package dev.tollgate.relay;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.QueryId;
-import dev.tollgate.relay.hop.Body;
-import dev.tollgate.relay.hop.Content;
 import dev.tollgate.relay.hop.Forwarder;
-import dev.tollgate.relay.hop.Read;
+import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -16,16 +14,16 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What an engine calls. */
 final class ReadEndpoints {
     private static final String QUERY = "/v1/queries/(?<id>[\\w.:+=@%-]{1,800})";
+    private static final Pattern BEYOND_ASCII = Pattern.compile("[\\x80-\\xff]");
     private static final Pattern TRAFFIC = Pattern.compile(QUERY + "/traffic");
     private static final Pattern FILE = Pattern.compile(
             QUERY + "/(?:inputs/(?<input>\\d{1,6})|outputs/(?<output>\\d{1,6})/(?<site>[^/]+))/files(?<path>/.*)");
@@ -33,8 +31,10 @@ final class ReadEndpoints {
     private final Vertx vertx;
     private final LeaseWatches leases;
     private final Forwarder forwarder;
+    private final ExposedFiles files;
 
-    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder) {
+    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files) {
+        this.files = files;
         this.vertx = vertx;
         this.leases = leases;
         this.forwarder = forwarder;
@@ -42,7 +42,7 @@ final class ReadEndpoints {
 
     void serve(HttpServerRequest request) {
         try {
-            route(request, Objects.requireNonNullElse(request.path(), ""));
+            route(request, escaped(Objects.requireNonNullElse(request.path(), "")));
         } catch (ReadRefusal refusal) {
             ReadRefusal.send(refusal, request.response());
         }
@@ -58,56 +58,47 @@ final class ReadEndpoints {
         } else if (file.matches()) {
             read(request, file);
         } else if (traffic.matches()) {
-            leases.linkBytes(id(traffic), authorization(request))
+            leases.linkBytes(holder(traffic, request))
                     .onSuccess(bytes -> reply(request, Map.of("link_bytes", bytes)))
                     .onFailure(fault -> ReadRefusal.send(fault, request.response()));
-        } else if (path.equals("/health") || path.equals("/live")) {
+        } else if (path.equals("/health")) {
+            health(request);
+        } else if (path.equals("/live")) {
             reply(request, Map.of("status", "ok"));
         } else {
             throw new ReadRefusal(404, "Read a file as /v1/queries/ID/inputs/INDEX/files/FOLDER/FILE.");
         }
     }
 
+    private void health(HttpServerRequest request) {
+        files.unreadableFolders()
+                .compose(names -> names.isEmpty()
+                        ? Future.succeededFuture(Map.of("status", "ok"))
+                        : Future.failedFuture(new ReadRefusal(
+                                503, "The folders " + names + " are missing, or closed to this relay's user.")))
+                .onComplete(ok -> reply(request, ok), fault -> ReadRefusal.send(fault, request.response()));
+    }
+
+    /** A read takes a slot only once its lease is confirmed, so one without a token takes none. */
     private void read(HttpServerRequest request, Matcher file) {
-        AtomicBoolean permitted = new AtomicBoolean();
-        Runnable stop = () -> {
-            if (permitted.getAndSet(false)) {
-                request.connection().close();
-            }
-        };
-        LeaseWatch watch = leases.open(id(file), authorization(request), stop);
-        forwarder
-                .send(
-                        () -> onThisLoop(watch.permit()).compose(permit -> {
-                            permitted.set(true);
-                            return open(permit, request, file);
-                        }),
-                        request)
-                .onComplete(over -> {
-                    permitted.set(false);
-                    watch.closed(stop);
-                });
+        int input = Integer.parseInt(Objects.requireNonNullElse(file.group("input"), file.group("output")));
+        onThisLoop(leases.confirm(holder(file, request)))
+                .map(held -> {
+                    List<Permit.Route> routes = held.permit().choose(input, file.group("site"));
+                    Pump pump = forwarder.accept(request, held.permit().owner);
+                    pump.faulted().onSuccess(fault -> held.permit().traffic.countFault());
+                    held.watch().guard(pump);
+                    pump.send(new PermittedRead(forwarder, request, file.group("path"), pump.over()).open(routes));
+                    return pump;
+                })
+                .onFailure(fault -> ReadRefusal.send(fault, request.response()));
     }
 
-    private Future<Content> open(Permit permit, HttpServerRequest request, Matcher file) {
-        Permit.Choice choice = file.group("input") != null
-                ? permit.chooseForInput(Integer.parseInt(file.group("input")))
-                : permit.chooseForOutput(Integer.parseInt(file.group("output")), file.group("site"));
-        return Future.succeededFuture()
-                .compose(nothing -> forwarder.fetch(Read.of(request, permit.route(choice), file.group("path"))))
-                .andThen(opened -> permit.opened(choice, opened.succeeded() ? size(opened.result(), request) : 0))
-                .map(content -> content.isData()
-                        ? new Content(
-                                content.status(),
-                                content.headers(),
-                                new Counted(content.body(), bytes -> permit.count(choice, bytes)))
-                        : content);
-    }
-
-    private static long size(Content content, HttpServerRequest request) {
-        return request.method().equals(HttpMethod.HEAD)
-                ? 0
-                : Long.parseLong(content.headers().getOrDefault("Content-Length", "0"));
+    /** Some clients send a name's bytes as they are, and each arrives as one character. */
+    private static String escaped(String path) {
+        return BEYOND_ASCII
+                .matcher(path)
+                .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
     }
 
     /** Readers on other loops share the answer about a lease. */
@@ -119,35 +110,17 @@ final class ReadEndpoints {
     }
 
     /** One spelling for each ID, since it names the flow whose rate its reads share. */
-    private static String id(Matcher path) {
+    private static Records.Holder holder(Matcher path, HttpServerRequest request) {
         try {
             String id = URI.create("/" + path.group("id")).getPath().substring(1);
             QueryId.check(id);
-            return id;
+            return new Records.Holder(id, Objects.requireNonNullElse(request.getHeader("Authorization"), ""));
         } catch (IllegalArgumentException | InvalidInputException fault) {
             throw new ReadRefusal(400, "The query's ID is not valid: " + fault.getMessage());
         }
     }
 
-    private static String authorization(HttpServerRequest request) {
-        return Objects.requireNonNullElse(request.getHeader("Authorization"), "");
-    }
-
     private static void reply(HttpServerRequest request, Object body) {
         request.response().putHeader("Content-Type", "application/json").end(Buffer.buffer(Json.bytes(body)));
-    }
-
-    private record Counted(Body body, IntConsumer counter) implements Body {
-        @Override
-        public Future<Buffer> next(int bytes) {
-            return body.next(bytes)
-                    .andThen(chunk ->
-                            counter.accept(chunk.succeeded() ? chunk.result().length() : 0));
-        }
-
-        @Override
-        public void close() {
-            body.close();
-        }
     }
 }

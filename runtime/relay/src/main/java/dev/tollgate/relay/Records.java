@@ -2,6 +2,7 @@ package dev.tollgate.relay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Tls;
@@ -18,44 +19,54 @@ import org.jspecify.annotations.Nullable;
 /** Asks the cluster for a query's record, with the reader's own token. So the cluster decides who holds a query. */
 final class Records {
     private static final int TIMEOUT_MS = 5000;
-    private static final int CONNECTIONS = 64;
+    private static final int CONNECTIONS = 2048;
+    private static final int CONNECTIONS_PER_TOKEN = 64;
+
+    /** A query's ID, and the Authorization header of one who reads for it. */
+    record Holder(String id, String authorization) {}
 
     private final HttpClient client;
-    private final List<String> urls;
+    private final Hedging nodes;
+    private final Turns turns;
 
     Records(Vertx vertx, @Nullable Tls tls, List<String> urls) {
-        this.urls = urls;
+        nodes = new Hedging(vertx, urls);
         HttpClientOptions options = new HttpClientOptions();
         if (tls != null) {
             tls.secure(options);
         }
         client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTIONS));
+        turns = new Turns(vertx, CONNECTIONS_PER_TOKEN);
     }
 
     /** Fails with a {@link ReadRefusal} if the cluster gives no record, and with anything else if it gives no answer. */
-    Future<QueryRecord> get(String id, String authorization) {
-        Future<QueryRecord> record = ask(urls.get(0), id, authorization);
-        for (String url : urls.subList(1, urls.size())) {
-            record = record.recover(
-                    fault -> fault instanceof ReadRefusal ? Future.failedFuture(fault) : ask(url, id, authorization));
-        }
-        return record;
+    Future<QueryRecord> record(Holder holder) {
+        return get(holder, "").map(body -> Json.parseReply(body.getBytes(), QueryRecord.class));
     }
 
-    private Future<QueryRecord> ask(String url, String id, String authorization) {
-        RequestOptions options =
-                new RequestOptions().setAbsoluteURI(url + "/v1/queries/" + id).setTimeout(TIMEOUT_MS);
+    Future<Query> query(Holder holder) {
+        return get(holder, "/query").map(body -> Json.parseReply(body.getBytes(), Query.class));
+    }
+
+    private Future<Buffer> get(Holder holder, String suffix) {
+        String path = "/v1/queries/" + holder.id + suffix;
+        return turns.run(
+                holder.authorization, () -> nodes.ask(url -> ask(url + path, holder.authorization, holder.id)));
+    }
+
+    private Future<Buffer> ask(String url, String authorization, String id) {
+        RequestOptions options = new RequestOptions().setAbsoluteURI(url).setTimeout(TIMEOUT_MS);
         if (!authorization.isEmpty()) {
             options.putHeader("Authorization", authorization);
         }
         return client.request(options)
                 .compose(request -> request.send()
-                        .compose(response -> response.body().map(body -> record(id, response.statusCode(), body))));
+                        .compose(response -> response.body().map(body -> checked(id, response.statusCode(), body))));
     }
 
-    private static QueryRecord record(String id, int status, Buffer body) {
+    private static Buffer checked(String id, int status, Buffer body) {
         if (status == 200) {
-            return Json.parseReply(body.getBytes(), QueryRecord.class);
+            return body;
         }
         if (status == 202) {
             throw new ReadRefusal(409, id + " has not been admitted yet.");

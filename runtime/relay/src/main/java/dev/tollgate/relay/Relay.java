@@ -2,10 +2,12 @@ package dev.tollgate.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.relay.hop.ClientConnections;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Watched;
@@ -19,8 +21,13 @@ import org.slf4j.LoggerFactory;
 
 /** A running relay, put together from its configuration file. It keeps nothing on disk. */
 public final class Relay implements AutoCloseable {
-    /** A read holds at most about a megabyte. */
-    private static final Forwarder.Limits LIMITS = new Forwarder.Limits(512, -1);
+    /** A stalled read holds up to about half of this. */
+    static final int HEAP_BYTES_PER_READ = 4 << 20;
+
+    /** Each takes two file descriptors. */
+    private static final int MOST_READS = 2048;
+
+    private static final long SWEEP_MS = 10_000;
 
     private static final int DISK_THREADS = 16;
 
@@ -30,9 +37,13 @@ public final class Relay implements AutoCloseable {
 
     /** Returns once it listens. */
     public static Relay start(Path configFile) throws IOException {
+        return start(configFile, Runtime.getRuntime().maxMemory());
+    }
+
+    static Relay start(Path configFile, long heapBytes) throws IOException {
         Relay relay = new Relay();
         try {
-            relay.assemble(ConfigFile.watch(configFile));
+            relay.assemble(ConfigFile.watch(configFile), heapBytes);
             return relay;
         } catch (IOException | RuntimeException fault) {
             relay.close();
@@ -47,7 +58,7 @@ public final class Relay implements AutoCloseable {
         }
     }
 
-    private void assemble(Watched<NodeConfig> file) throws IOException {
+    private void assemble(Watched<NodeConfig> file, long heapBytes) throws IOException {
         stopSteps.push(file::close);
         NodeConfig config = file.get();
         NodeConfig.Relay settings = requireNonNull(config.relay());
@@ -65,19 +76,23 @@ public final class Relay implements AutoCloseable {
 
         ExposedFiles files =
                 new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
-        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, LIMITS);
-        LeaseWatches leases =
-                new LeaseWatches(new Records(vertx, tls, settings.urls()), config.site(), settings.scale());
+        int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
+        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1));
+        LeaseWatches leases = new LeaseWatches(
+                new Records(vertx, tls, settings.urls()), new Permits(config.site(), settings.scale(), heapBytes / 8));
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
         loops.listenForClients(bulk, () -> forwarder.listen(bulk));
         Address http = Address.parse(config.listen().http());
-        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder);
+        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder, files);
+        ClientConnections connections = new ClientConnections();
+        vertx.setPeriodic(SWEEP_MS, timer -> connections.closeIdle(Monotonic.millis()));
         loops.listenForClients(
                 http,
                 () -> vertx.createHttpServer(options)
-                        .requestHandler(endpoints::serve)
+                        .connectionHandler(connections::accept)
+                        .requestHandler(request -> connections.serve(request, endpoints::serve))
                         .listen(http.socketAddress()));
         LoggerFactory.getLogger(Relay.class).info("{} listens at {}", config.name(), http);
     }

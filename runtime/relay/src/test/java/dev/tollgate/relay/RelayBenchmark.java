@@ -29,7 +29,7 @@ class RelayBenchmark {
         new Random(1).nextBytes(bytes);
         Files.write(data.resolve("file"), bytes);
         try (ThreeRelays rig =
-                new ThreeRelays(root, List.of(new ExposedFolder("d", "a", data.toString(), null, null)))) {
+                new ThreeRelays(root, List.of(new ExposedFolder("d", "a", data.toString(), null, null)), 256)) {
             for (String route : List.of("ac", "ac", "abc")) {
                 rig.admit(route, 1_000_000_000, 60, route);
                 for (int readers : new int[] {1, 8, 64}) {

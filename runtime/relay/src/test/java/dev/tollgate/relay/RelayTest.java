@@ -1,5 +1,6 @@
 package dev.tollgate.relay;
 
+import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -21,8 +22,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class RelayTest {
-    private static final long FAST_KBPS = 10_000_000;
     private static final byte[] DATA = new byte[3_000_000];
     private static final String FILE = "/inputs/0/files/open/day%3D1/a%20b.parquet";
 
@@ -47,17 +45,12 @@ class RelayTest {
         Path data = Files.createDirectories(root.resolve("data/day=1")).getParent();
         Files.write(data.resolve("day=1/a b.parquet"), DATA);
         Files.writeString(data.resolve("small"), "small");
-        Files.createSymbolicLink(data.resolve("escape"), Files.writeString(root.resolve("secret"), "secret"));
         folders = List.of(
                 new ExposedFolder("open", "a", data.toString(), null, null),
-                new ExposedFolder("open", "c", data.toString(), null, null),
-                new ExposedFolder("resident", "a", data.toString(), List.of("a", "c"), null),
-                new ExposedFolder("private", "a", data.toString(), null, List.of("etl")));
-        rig = new ThreeRelays(root, folders);
-        http = client(rig);
+                new ExposedFolder("open", "c", data.toString(), null, null));
+        rig = new ThreeRelays(root, folders, 64);
+        http = rig.http;
         rig.admit("far", FAST_KBPS, 60, "abc");
-        rig.admit("near", FAST_KBPS, 60, "ac");
-        rig.admit("etl:own", FAST_KBPS, 60, "ac");
         rig.admit("unreserved", 0, 60, "ac");
     }
 
@@ -69,10 +62,10 @@ class RelayTest {
     @Test
     void aFileCrossesEachLinkOfItsRouteAndIsCountedThere() throws Exception {
         rig.admit("whole", FAST_KBPS, 60, "abc");
-        assertThat(get("c", "whole" + FILE).body()).isEqualTo(DATA);
+        assertThat(rig.get("c", "whole" + FILE).body()).isEqualTo(DATA);
         assertThat(linkBytes("c", "whole")).hasToString("{\"a>b\":3000000,\"b>c\":3000000}");
 
-        assertThat(get("a", "whole/outputs/0/c/files/open/small").body())
+        assertThat(rig.get("a", "whole/outputs/0/c/files/open/small").body())
                 .asString(UTF_8)
                 .isEqualTo("small");
         rig.complete("whole");
@@ -91,7 +84,7 @@ class RelayTest {
     })
     void aRangeIsAnsweredAsHttpSays(String range, int status, int from, int to) throws Exception {
         HttpResponse<byte[]> response =
-                http.send(request(rig, "c", "far" + FILE).header("Range", range).build(), BodyHandlers.ofByteArray());
+                http.send(rig.request("c", "far" + FILE).header("Range", range).build(), BodyHandlers.ofByteArray());
         assertThat(response.statusCode()).isEqualTo(status);
         assertThat(response.body()).isEqualTo(Arrays.copyOfRange(DATA, from, to));
         assertThat(response.headers().firstValue("Content-Range").orElse(""))
@@ -101,43 +94,33 @@ class RelayTest {
     @Test
     void headGivesTheSizeAndMovesNothing() throws Exception {
         rig.admit("head", FAST_KBPS, 60, "abc");
-        HttpRequest head = request(rig, "c", "head" + FILE)
+        HttpRequest head = rig.request("c", "head" + FILE)
                 .method("HEAD", HttpRequest.BodyPublishers.noBody())
                 .build();
         assertThat(http.send(head, BodyHandlers.discarding()).headers().firstValue("Content-Length"))
                 .hasValue("3000000");
-        assertThat(linkBytes("c", "head")).allMatch(bytes -> bytes.asLong() == 0);
+        assertThat(linkBytes("c", "head")).isEmpty();
     }
 
     @ParameterizedTest
     @CsvSource({
-        "c, far/inputs/0/files/open/escape, 404, no such file",
-        "c, far/inputs/0/files/open/%2e%2e/secret, 404, no such file",
-        "c, far/inputs/0/files/open//etc/hostname, 404, no such file",
-        "c, far/inputs/0/files/open/a%00b, 404, no such file",
-        "c, far/inputs/0/files/open/day=1, 404, no such file",
-        "c, far/inputs/0/files/hidden/small, 404, exposes no such folder",
-        "c, far/inputs/0/files/resident/small, 403, 'must stay within [a, c]'",
-        "c, near/inputs/0/files/resident/small, 200, small",
-        "c, near/inputs/0/files/private/small, 403, not open to the tenant",
-        "c, etl:own/inputs/0/files/private/small, 200, small",
         "c, far/inputs/1/files/open/small, 403, brings no such input 1 to c",
         "b, far/inputs/0/files/open/small, 403, brings no such input 0 to b",
         "c, unreserved/inputs/0/files/open/small, 403, has reserved nothing on a>c",
         "c, unknown/inputs/0/files/open/small, 404, The cluster says 404",
         "c, far%2Frenew/inputs/0/files/open/small, 400, ID is not valid"
     })
-    void itServesOnlyWhatIsExposedAndAdmitted(String site, String path, int status, String text) throws Exception {
-        HttpResponse<byte[]> response = get(site, path);
+    void itServesOnlyWhatIsAdmitted(String site, String path, int status, String text) throws Exception {
+        HttpResponse<byte[]> response = rig.get(site, path);
         assertThat(response.body()).asString(UTF_8).contains(text);
         assertThat(response.statusCode()).isEqualTo(status);
     }
 
     @Test
     void anotherTokenGainsNothingFromTheHoldersReads() throws Exception {
-        assertThat(get("c", "far/inputs/0/files/open/small").statusCode()).isEqualTo(200);
+        assertThat(rig.get("c", "far/inputs/0/files/open/small").statusCode()).isEqualTo(200);
         for (String path : List.of("far/inputs/0/files/open/small", "far/traffic")) {
-            HttpRequest other = request(rig, "c", path)
+            HttpRequest other = rig.request("c", path)
                     .setHeader("Authorization", "Bearer other")
                     .build();
             assertThat(http.send(other, BodyHandlers.discarding()).statusCode()).isEqualTo(401);
@@ -158,7 +141,7 @@ class RelayTest {
         long start = System.nanoTime();
         IntStream.range(0, 2)
                 .mapToObj(read -> http.sendAsync(
-                        request(rig, "c", (read == 0 ? "paced" : "p%61ced") + FILE)
+                        rig.request("c", (read == 0 ? "paced" : "p%61ced") + FILE)
                                 .build(),
                         BodyHandlers.ofByteArray()))
                 .toList()
@@ -170,7 +153,7 @@ class RelayTest {
     void readsAreDealtOutToTheRoutesByTheirShares() throws Exception {
         rig.admit("split", FAST_KBPS, 60, "abc", "ac");
         for (int read = 0; read < 4; read++) {
-            get("c", "split" + FILE);
+            rig.get("c", "split" + FILE);
         }
         assertThat(linkBytes("c", "split")).hasToString("{\"a>b\":6000000,\"a>c\":6000000,\"b>c\":6000000}");
     }
@@ -178,22 +161,21 @@ class RelayTest {
     @Test
     void anEndedLeaseBreaksItsReadsAndAllowsNoMore() throws Exception {
         rig.admit("ended", 80, 60, "abc");
-        InputStream body = open(rig, http, "ended");
+        InputStream body = open(rig, "ended");
         rig.complete("ended");
         assertThatIOException().isThrownBy(body::readAllBytes);
-        HttpResponse<byte[]> again = get("c", "ended" + FILE);
+        HttpResponse<byte[]> again = rig.get("c", "ended" + FILE);
         assertThat(again.statusCode()).isEqualTo(409);
         assertThat(again.body()).asString(UTF_8).contains("completed");
     }
 
     @Test
     void aSilentClusterOrALostRelayBreaksTheRead(@TempDir Path root) throws Exception {
-        try (ThreeRelays own = new ThreeRelays(root, folders)) {
-            HttpClient reader = client(own);
+        try (ThreeRelays own = new ThreeRelays(root, folders, 64)) {
             own.admit("short", 80, 2, "ac");
             own.admit("long", 80, 600, "abc");
-            InputStream shortLease = open(own, reader, "short");
-            InputStream longLease = open(own, reader, "long");
+            InputStream shortLease = open(own, "short");
+            InputStream longLease = open(own, "long");
             CompletableFuture<Integer> longRead = CompletableFuture.supplyAsync(() -> readUntilBroken(longLease));
 
             own.clusterIsDown = true;
@@ -216,30 +198,16 @@ class RelayTest {
         throw new AssertionError("It ended as if it were whole.");
     }
 
-    private static InputStream open(ThreeRelays relays, HttpClient reader, String id) throws Exception {
-        InputStream body = reader.send(request(relays, "c", id + FILE).build(), BodyHandlers.ofInputStream())
+    private static InputStream open(ThreeRelays relays, String id) throws Exception {
+        InputStream body = relays.http
+                .send(relays.request("c", id + FILE).build(), BodyHandlers.ofInputStream())
                 .body();
         assertThat(body.readNBytes(10)).isEqualTo(Arrays.copyOf(DATA, 10));
         return body;
     }
 
     private static JsonNode linkBytes(String site, String id) throws Exception {
-        return Json.parseReply(get(site, id + "/traffic").body(), JsonNode.class)
+        return Json.parseReply(rig.get(site, id + "/traffic").body(), JsonNode.class)
                 .get("link_bytes");
-    }
-
-    private static HttpResponse<byte[]> get(String site, String path) throws Exception {
-        return http.send(request(rig, site, path).build(), BodyHandlers.ofByteArray());
-    }
-
-    private static HttpRequest.Builder request(ThreeRelays relays, String site, String path) {
-        return HttpRequest.newBuilder(URI.create("https://" + relays.at(site).http() + "/v1/queries/" + path))
-                .header("Authorization", ThreeRelays.TOKEN);
-    }
-
-    private static HttpClient client(ThreeRelays relays) throws Exception {
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, new TrustManager[] {relays.tls.trustManager()}, null);
-        return HttpClient.newBuilder().sslContext(context).build();
     }
 }

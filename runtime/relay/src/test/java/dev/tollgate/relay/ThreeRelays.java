@@ -1,16 +1,22 @@
 package dev.tollgate.relay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.ports.Ports;
+import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
@@ -20,6 +26,15 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,26 +42,44 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 
 /** Real relays at a, b and c, with TLS, and a scripted cluster that takes one token. */
 final class ThreeRelays implements AutoCloseable {
     static final String TOKEN = "Bearer holder";
     private static final List<String> SITES = List.of("a", "b", "c");
-    private static final Topology TOPOLOGY = new Topology(
-            SITES.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
-            List.of(new Link("a", "b", 10, 0, 1), new Link("b", "c", 10, 0, 1), new Link("a", "c", 10, 0, 1)));
+    private static final ClusterConfig FOUNDING = ClusterConfig.found(topology());
+
+    static final long FAST_KBPS = 10_000_000;
 
     final Tls tls;
+    final HttpClient http;
     final Map<String, Relay> relays = new HashMap<>();
     volatile boolean clusterIsDown;
 
+    private final Path root;
+    private final long heapBytes;
+    private final SSLContext ssl = SSLContext.getInstance("TLS");
+    private final Map<String, Query> queries = new ConcurrentHashMap<>();
     private final Vertx vertx = Vertx.vertx();
     private final Map<String, QueryRecord> records = new ConcurrentHashMap<>();
     private final Map<String, NodeConfig.Listen> listens = new HashMap<>();
 
-    ThreeRelays(Path root, List<ExposedFolder> folders) throws Exception {
+    /** Each relay has {@code slots} for reads. */
+    ThreeRelays(Path root, List<ExposedFolder> folders, int slots) throws Exception {
+        this(root, folders, slots, UnaryOperator.identity());
+    }
+
+    /** The others reach b at the address that {@code wayToB} gives for its own. */
+    ThreeRelays(Path root, List<ExposedFolder> folders, int slots, UnaryOperator<String> wayToB) throws Exception {
+        this.root = root;
+        heapBytes = (long) slots * Relay.HEAP_BYTES_PER_READ;
         NodeConfig.Security security = security(root);
         tls = new Tls(security);
+        ssl.init(null, new TrustManager[] {tls.trustManager()}, null);
+        http = HttpClient.newBuilder().sslContext(ssl).build();
         HttpServerOptions options = new HttpServerOptions();
         tls.secure(options);
         int cluster = vertx.createHttpServer(options)
@@ -56,10 +89,18 @@ final class ThreeRelays implements AutoCloseable {
                 .actualPort();
         SITES.forEach(site -> listens.put(
                 site, new NodeConfig.Listen(Ports.freeAddress(), Ports.freeAddress(), null, Ports.freeAddress())));
+        String addressOfB = wayToB.apply(at("b").bulk());
         for (String site : SITES) {
             List<NodeConfig.Peer> peers = new ArrayList<>();
             listens.forEach((other, listen) -> peers.add(new NodeConfig.Peer(
-                    other, NodeConfig.Role.RELAY, other, null, listen.mesh(), null, null, listen.bulk())));
+                    other,
+                    NodeConfig.Role.RELAY,
+                    other,
+                    null,
+                    listen.mesh(),
+                    null,
+                    null,
+                    other.equals("b") ? addressOfB : listen.bulk())));
             NodeConfig.Relay relay = new NodeConfig.Relay(
                     folders.stream()
                             .filter(folder -> folder.site().equals(site))
@@ -76,20 +117,86 @@ final class ThreeRelays implements AutoCloseable {
                             null,
                             null,
                             listens.get(site),
-                            ClusterConfig.found(TOPOLOGY),
+                            FOUNDING,
                             peers,
                             security,
                             relay));
-            relays.put(site, Relay.start(file));
+            relays.put(site, Relay.start(file, heapBytes));
         }
+    }
+
+    private static Topology topology() {
+        return new Topology(
+                SITES.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
+                List.of(new Link("a", "b", 10, 0, 1), new Link("b", "c", 10, 0, 1), new Link("a", "c", 10, 0, 1)));
     }
 
     NodeConfig.Listen at(String site) {
         return listens.get(site);
     }
 
-    /** Admits one input, in equal shares over these routes, such as "abc". Its output goes back the same way. */
+    void restart(String site) throws IOException {
+        relays.get(site).close();
+        relays.put(site, Relay.start(root.resolve(site + ".json"), heapBytes));
+    }
+
+    /** {@code path} follows {@code /v1/queries/}. */
+    HttpRequest.Builder request(String site, String path) {
+        return HttpRequest.newBuilder(URI.create("https://" + at(site).http() + "/v1/queries/" + path))
+                .header("Authorization", TOKEN);
+    }
+
+    HttpResponse<byte[]> get(String site, String path, String... headers) throws Exception {
+        HttpRequest.Builder request = request(site, path);
+        return http.send(
+                (headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofByteArray());
+    }
+
+    /** A 502 may come of a connection to a relay that has since restarted. */
+    InputStream open(String site, String path, String... headers) throws Exception {
+        HttpRequest.Builder request = request(site, path);
+        HttpResponse<InputStream> answer = http.send(
+                (headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofInputStream());
+        if (answer.statusCode() == 502) {
+            answer.body().close();
+            return open(site, path, headers);
+        }
+        assertThat(answer.statusCode()).isIn(200, 206);
+        return answer.body();
+    }
+
+    /** For a reader that no HTTP client would be. */
+    Socket dial(String site) throws IOException {
+        Address address = Address.parse(at(site).http());
+        Socket socket = ssl.getSocketFactory().createSocket();
+        socket.setReceiveBufferSize(4096);
+        socket.connect(new InetSocketAddress(address.host(), address.port()));
+        return socket;
+    }
+
+    /** Sends a GET, and takes no more of its answer than the status. */
+    static int ask(Socket socket, String path) throws IOException {
+        socket.getOutputStream().write(raw("/v1/queries/" + path));
+        return Integer.parseInt(new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9));
+    }
+
+    static byte[] raw(String path) {
+        return ("GET " + path + " HTTP/1.1\r\nHost: relay\r\nAuthorization: " + TOKEN + "\r\n\r\n").getBytes(UTF_8);
+    }
+
+    /** With more bytes than any test reads. */
     void admit(String id, long kbps, double leaseS, String... routes) {
+        admit(id, 1e6, kbps, leaseS, routes);
+    }
+
+    /**
+     * Admits one input, in equal shares over these routes, such as "abc". An output as large goes back the same way. The
+     * tenant is what precedes a colon in the ID.
+     */
+    void admit(String id, double gb, long kbps, double leaseS, String... routes) {
+        String tenant = id.contains(":") ? id.substring(0, id.indexOf(':')) : Query.DEFAULT_TENANT;
+        Input input = new Input("", List.of("a"), gb, 1, gb, true, null, null);
+        queries.put(id, new Query(id, 1, 1, tenant, Map.of(), "a", 0, null, leaseS, null, false, List.of(input)));
         Map<String, Long> links = new HashMap<>();
         List<Placement.Part> parts = new ArrayList<>();
         for (String route : routes) {
@@ -112,11 +219,12 @@ final class ThreeRelays implements AutoCloseable {
     }
 
     private void answer(HttpServerRequest request) {
-        QueryRecord record = records.get(request.path().substring("/v1/queries/".length()));
+        String[] path = request.path().split("/", -1);
+        Object known = (path.length > 4 ? queries : records).get(path[3]);
         int status = clusterIsDown
                 ? 503
-                : !TOKEN.equals(request.getHeader("Authorization")) ? 401 : record == null ? 404 : 200;
-        Object body = status == 200 ? record : Map.of("detail", "The cluster says " + status);
+                : !TOKEN.equals(request.getHeader("Authorization")) ? 401 : known == null ? 404 : 200;
+        Object body = status == 200 ? known : Map.of("detail", "The cluster says " + status);
         request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
     }
 

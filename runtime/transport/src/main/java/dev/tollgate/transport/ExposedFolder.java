@@ -2,6 +2,8 @@ package dev.tollgate.transport;
 
 import dev.tollgate.model.InvalidInputException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,11 @@ public record ExposedFolder(
         if (Fields.present("path", path).isBlank()) {
             throw new InvalidInputException("path", "is empty. Name the folder.");
         }
+        if (path.matches("(?s)\\p{Alpha}[\\p{Alnum}+.-]*:/.*")) {
+            throw new InvalidInputException(
+                    "path",
+                    "is the URL '" + path + "'. A relay reads only local folders. Mount it, and give that path.");
+        }
         if (allowedSites != null
                 && !Fields.noNulls("allowed_sites", allowedSites).contains(site)) {
             throw new InvalidInputException("allowed_sites", "leaves out " + site + ", where the folder lies. Add it.");
@@ -35,13 +42,17 @@ public record ExposedFolder(
         }
     }
 
-    /** A relative path starts from the folder of the file that gave it. */
+    /** A relative path starts from the folder of the file that gave it. It stays text, which no locale can refuse. */
     public ExposedFolder givenIn(Path file) {
-        return new ExposedFolder(
-                name,
-                site,
-                file.toAbsolutePath().resolveSibling(path).normalize().toString(),
-                allowedSites,
-                tenants);
+        String absolute = path.startsWith("/") ? path : file.toAbsolutePath().resolveSibling("") + "/" + path;
+        Deque<String> names = new ArrayDeque<>();
+        for (String step : absolute.split("/", -1)) {
+            if (step.equals("..")) {
+                names.pollLast();
+            } else if (!step.isEmpty() && !step.equals(".")) {
+                names.add(step);
+            }
+        }
+        return new ExposedFolder(name, site, "/" + String.join("/", names), allowedSites, tenants);
     }
 }

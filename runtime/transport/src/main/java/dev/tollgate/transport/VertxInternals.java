@@ -2,8 +2,10 @@ package dev.tollgate.transport;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.impl.ConnectionBase;
 
 /** All that leans on Vert.x beyond its public API. Each names the test that fails if an upgrade changes it. */
 public final class VertxInternals {
@@ -30,6 +32,23 @@ public final class VertxInternals {
      */
     static void closeAtOnce(NetSocket socket) {
         var unused = contextOf(socket).pipeline().firstContext().close();
+    }
+
+    /** The same for HTTP. See {@code StalledReadersTest.slotsEndWithTheLease}. */
+    public static void closeAtOnce(HttpConnection connection) {
+        var unused = ((ConnectionBase) connection)
+                .channel()
+                .pipeline()
+                .firstContext()
+                .close();
+    }
+
+    /**
+     * Whether 64 KiB of answers wait to be sent. See {@code
+     * StalledReadersTest.oneThatSendsRequestsAndTakesNoAnswersIsDropped}.
+     */
+    public static boolean isBackedUp(HttpConnection connection) {
+        return !((ConnectionBase) connection).channel().isWritable();
     }
 
     private static ChannelHandlerContext contextOf(NetSocket socket) {

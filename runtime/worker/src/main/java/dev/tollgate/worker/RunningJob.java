@@ -8,6 +8,7 @@ import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRoute;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
+import io.vertx.core.Promise;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class RunningJob {
     private final Map<Integer, Digest.Running> received = new HashMap<>();
     private final Map<String, Source> unclaimed = new HashMap<>();
     private final List<Body> bodies = new ArrayList<>();
+    private final Promise<Void> stopped = Promise.promise();
     private long deadlineMs;
     private long advancedAtMs = startMs;
     private double computedS;
@@ -101,6 +103,7 @@ final class RunningJob {
 
     void stop() {
         over = true;
+        stopped.tryComplete();
         List<Body> open = List.copyOf(bodies);
         bodies.clear();
         open.forEach(Body::close);
@@ -117,10 +120,10 @@ final class RunningJob {
     private void receive(Job.Stream stream) {
         double bytesPerS = stream.bytes() / job.durationS();
         List<ReadRoute.Stop> stops = stream.way().stream()
-                .map(place -> new ReadRoute.Stop(place.site(), place.name(), bytesPerS))
+                .map(place -> new ReadRoute.Stop(place.site(), place.name(), bytesPerS, null))
                 .toList();
-        Read read = new Read(ReadRoute.of(path(stream), stops), path(stream), null, false);
-        forwarder.fetch(read).onFailure(fault -> fail(BROKEN)).onSuccess(content -> {
+        Read read = new Read(ReadRoute.of(path(stream), null, stops), path(stream), Map.of(), false);
+        forwarder.fetch(read, stopped.future()).onFailure(fault -> fail(BROKEN)).onSuccess(content -> {
             bodies.add(content.body());
             if (over || !content.isData()) {
                 fail(BROKEN);

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,10 @@ class RelayIT {
         Files.write(exposed.resolve("file"), data);
         Options options = Options.of(Launch.FOUR_SITES)
                 .withScale(1)
-                .withExposure(new Exposure(List.of(new ExposedFolder("t", "d", exposed.toString(), null, null))));
+                .withExposure(new Exposure(List.of(
+                        new ExposedFolder("t", "d", exposed.toString(), null, null),
+                        new ExposedFolder(
+                                "later", "d", folder.resolve("not-yet").toString(), null, null))));
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), options)) {
             String agent = cluster.nodes().node("a-agent-1").url() + "/v1/queries/";
             String relay = cluster.nodes().node("a-relay-1").url() + "/v1/queries/";
@@ -57,6 +61,9 @@ class RelayIT {
             assertThat(carried).containsOnlyKeys("c>a", "d>c");
             assertThat(carried.values()).allMatch(bytes -> bytes >= BYTES && bytes < 1.01 * BYTES);
 
+            assertThat(get(relay + "quick").statusCode())
+                    .as("a second copy was not paid for")
+                    .isEqualTo(402);
             call("POST", agent + "quick/complete", "{\"actual\": " + traffic + "}");
             assertThat(Launch.onCluster(folder, "usage", "--by", "link", "--csv")
                             .expect(0))
@@ -75,11 +82,15 @@ class RelayIT {
                  "inputs": [{"sites": ["d"], "gb": 0.002, "cores": 1, "allowed_sites": ["a", "c", "d"]}]}""".formatted(id, seconds);
     }
 
-    private InputStream read(String query) throws Exception {
-        var response = http.send(
+    private HttpResponse<InputStream> get(String query) throws Exception {
+        return http.send(
                 HttpRequest.newBuilder(URI.create(query + "/inputs/0/files/t/file"))
                         .build(),
                 BodyHandlers.ofInputStream());
+    }
+
+    private InputStream read(String query) throws Exception {
+        var response = get(query);
         assertThat(response.statusCode()).isEqualTo(200);
         return response.body();
     }

@@ -6,21 +6,18 @@ import dev.tollgate.transport.Tls;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.HostAndPort;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarder {
     private static final String ROUTE_HEADER = "Tollgate-Route";
     private static final int MOST_HEADER_BYTES = 64 << 10;
-    private static final long SWEEP_MS = 5000;
-    private static final int CONNECT_TIMEOUT_MS = 5000;
 
     /**
      * What differs between a relay and a worker.
@@ -44,12 +39,9 @@ public final class Forwarder {
     private final Supplier<NodeConfig> config;
     private final Origin origin;
     private final Limits limits;
-    private final Semaphore freeReads;
-    private final Pacers pacers = new Pacers();
-
-    /** A connection stays on the loop that made it, so each loop has its own. */
-    @SuppressWarnings("ThreadLocalUsage")
-    private final ThreadLocal<HttpClient> client = ThreadLocal.withInitial(this::newClient);
+    private final Slots slots;
+    private final Flows flows = new Flows();
+    private final Neighbours neighbours;
 
     public Forwarder(Vertx vertx, @Nullable Tls tls, Supplier<NodeConfig> config, Origin origin, Limits limits) {
         this.vertx = vertx;
@@ -57,17 +49,8 @@ public final class Forwarder {
         this.config = config;
         this.origin = origin;
         this.limits = limits;
-        freeReads = new Semaphore(limits.mostReads);
-        vertx.setPeriodic(SWEEP_MS, timer -> pacers.sweep());
-    }
-
-    private HttpClient newClient() {
-        HttpClientOptions options =
-                new HttpClientOptions().setMaxChunkSize(Pacer.LEAST_BURST_BYTES).setConnectTimeout(CONNECT_TIMEOUT_MS);
-        if (tls != null) {
-            tls.secure(options);
-        }
-        return vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(limits.mostReads));
+        slots = new Slots(limits.mostReads);
+        neighbours = new Neighbours(vertx, tls, config, limits.mostReads);
     }
 
     /** Only other nodes call this port: off loopback they must show a certificate. */
@@ -84,35 +67,62 @@ public final class Forwarder {
     }
 
     private void serve(HttpServerRequest request) {
-        ReadRoute route;
         try {
-            route = routeOf(request);
+            requireOwnName(request);
+            forward(request, routeOf(request));
         } catch (ReadRefusal refusal) {
             ReadRefusal.send(refusal, request.response());
-            return;
         }
-        Pacer pacer = pacers.acquire(route);
-        send(() -> fetch(Read.of(request, route, request.path())), request, pacer)
-                .onComplete(over -> pacers.release(route));
     }
 
-    /** Answers a reader at this site. It counts against the same limit as the reads that pass through. */
-    public Future<Void> send(Supplier<Future<Content>> content, HttpServerRequest request) {
-        return send(content, request, null);
+    private void forward(HttpServerRequest request, ReadRoute route) {
+        Pump pump = accept(request, route.owner());
+        Flow flow = flows.acquire(route);
+        pump.over().onComplete(over -> flows.release(route));
+        Read read = Read.of(request, route, request.path());
+        pump.send(fetch(read, pump.over()).map(content -> counted(content, read, flow)), flow.pacer);
     }
 
-    private Future<Void> send(Supplier<Future<Content>> content, HttpServerRequest request, @Nullable Pacer pacer) {
-        if (!freeReads.tryAcquire()) {
-            String why = config.get().name() + " serves " + limits.mostReads + " reads already. Try again shortly.";
-            ReadRefusal.send(new ReadRefusal(429, why), request.response());
-            return Future.succeededFuture();
+    /** Gives the read a slot until it is over, whether its reader is at this site or further on. */
+    public Pump accept(HttpServerRequest request, Slots.Owner owner) {
+        Pump pump = new Pump(vertx, request);
+        Slots.Slot slot =
+                new Slots.Slot(owner, () -> pump.abort("the relay is full, and another read needs its place"));
+        if (!slots.tryTake(slot)) {
+            throw new ReadRefusal(
+                    429,
+                    config.get().name() + " serves " + limits.mostReads
+                            + " reads already, and this query has its share. Try again shortly.");
         }
-        return Pump.send(vertx, Future.succeededFuture().compose(nothing -> content.get()), request, pacer)
-                .onComplete(over -> freeReads.release());
+        pump.over().onComplete(over -> slots.release(slot));
+        return pump;
+    }
+
+    /** Only the sender knows what a link has carried: a reader that leaves never sees what was on its way. */
+    private static Content counted(Content content, Read read, Flow flow) {
+        ReadRoute route = read.route();
+        ReadRoute.Allowance allowance = route.here().allowance();
+        long bytes = content.dataBytes(read);
+        if (allowance == null || bytes == 0) {
+            return content;
+        }
+        // The reader's relay would refuse it too, but only after it had spent a link that other sites may share.
+        ReadRoute.Allowance atSite = route.last().allowance();
+        if (atSite != null && bytes > atSite.bytes() - atSite.usedBytes()) {
+            content.body().close();
+            throw ReadRefusal.beyondAllowance(
+                    route.flow(), atSite.bytes(), "to " + route.last().site());
+        }
+        Flow.Receiver receiver =
+                flow.tryCount(bytes, route, allowance, read.headers().containsKey("Range"));
+        if (receiver == null) {
+            content.body().close();
+            throw ReadRefusal.beyondAllowance(route.flow(), allowance.bytes(), "on " + route.link());
+        }
+        return content.metered(bytes, receiver::sent, receiver::refund);
     }
 
     private ReadRoute routeOf(HttpServerRequest request) {
-        requireOwnName(request);
         try {
             ReadRoute route = ReadRoute.decode(Objects.requireNonNullElse(request.getHeader(ROUTE_HEADER), ""));
             if (route.here().site().equals(config.get().site())
@@ -121,7 +131,7 @@ public final class Forwarder {
                 return route;
             }
         } catch (UncheckedIOException | IllegalArgumentException | IndexOutOfBoundsException unreadable) {
-            throw new ReadRefusal(400, "This port serves only other nodes. Call the relay's URL.");
+            throw ReadRefusal.notFromANode();
         }
         throw new ReadRefusal(421, "The route does not leave " + config.get().site() + ". Check the peers' addresses.");
     }
@@ -134,8 +144,8 @@ public final class Forwarder {
         }
     }
 
-    /** The content as it reaches this stop of the route. */
-    public Future<Content> fetch(Read read) {
+    /** The content as it reaches this stop of the route. The request is given up when {@code unwanted} completes. */
+    public Future<Content> fetch(Read read, Future<Void> unwanted) {
         if (read.route().at() == 0) {
             return origin.open(read);
         }
@@ -144,28 +154,24 @@ public final class Forwarder {
                 .setMethod(read.headOnly() ? HttpMethod.HEAD : HttpMethod.GET)
                 .setURI(read.path())
                 .putHeader(ROUTE_HEADER, upstream.encode());
-        if (read.range() != null) {
-            options.putHeader("Range", read.range());
-        }
-        return addressOf(upstream.here())
-                .compose(address -> client.get()
-                        .request(options.setHost(address.socketAddress().host()).setPort(address.port())))
-                .compose(request -> request.send().map(Forwarder::content))
+        read.headers().forEach(options::putHeader);
+        return neighbours
+                .request(upstream.here().site(), upstream.here().node(), options)
+                .compose(request -> send(request, unwanted))
                 .recover(fault -> Future.failedFuture(new ReadRefusal(
                         502,
                         config.get().site() + " cannot read from "
                                 + upstream.here().site() + ": " + fault.getMessage())));
     }
 
-    /** A route names sites and nodes, and never addresses, so a node dials only its own peers. */
-    private Future<Address> addressOf(ReadRoute.Stop stop) {
-        for (NodeConfig.Peer peer : config.get().peers()) {
-            boolean named = stop.node() == null || stop.node().equals(peer.name());
-            if (named && peer.site().equals(stop.site()) && peer.bulk() != null) {
-                return Future.succeededFuture(Address.parse(peer.bulk()));
+    private static Future<Content> send(HttpClientRequest request, Future<Void> unwanted) {
+        Future<Content> content = request.send().map(Forwarder::content);
+        unwanted.onComplete(gone -> {
+            if (!content.isComplete()) {
+                request.connection().close();
             }
-        }
-        return Future.failedFuture("its configuration lists no peer there");
+        });
+        return content;
     }
 
     private static Content content(HttpClientResponse response) {

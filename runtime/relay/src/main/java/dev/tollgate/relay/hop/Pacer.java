@@ -29,9 +29,4 @@ final class Pacer {
         paidUntilS = Math.max(paidUntilS, nowS - burstS) + bytes / bytesPerS;
         return Math.max(0, paidUntilS - nowS);
     }
-
-    /** Whether a new one would do the same. */
-    synchronized boolean isFull(double nowS) {
-        return paidUntilS <= nowS - burstS;
-    }
 }

@@ -1,98 +1,170 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.VertxInternals;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends content to whoever asked. If it cannot finish, it breaks the connection, so no reader takes a part for the whole. */
-final class Pump {
+public final class Pump {
     static final int MOST_CHUNK_BYTES = 256 << 10;
 
-    private final Vertx vertx;
+    /** A reader that leaves after its route has been silent this long is not to blame. */
+    private static final long STALL_MS = 1000;
+
+    /** Readers can have their own reads broken, so the log takes one line in this time. */
+    private static final long LOG_PERIOD_MS = 100;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final Logger LOG = LoggerFactory.getLogger(Pump.class);
+    private static final AtomicLong NEXT_LOG_MS = new AtomicLong(Long.MIN_VALUE);
+
+    private final Context loop;
     private final HttpServerRequest request;
     private final HttpServerResponse response;
-    private final Body body;
-    private final @Nullable Pacer pacer;
     private final Promise<Void> over = Promise.promise();
+    private final Promise<Void> faulted = Promise.promise();
+    private long waitingSinceMs = Monotonic.millis();
+    private boolean hasStalled;
 
-    private Pump(Vertx vertx, HttpServerRequest request, Body body, @Nullable Pacer pacer) {
-        this.vertx = vertx;
+    Pump(Vertx vertx, HttpServerRequest request) {
+        loop = vertx.getOrCreateContext();
         this.request = request;
-        this.body = body;
-        this.pacer = pacer;
         response = request.response();
-    }
-
-    /** The result completes when the content is closed, sent whole or not. */
-    static Future<Void> send(Vertx vertx, Future<Content> content, HttpServerRequest request, @Nullable Pacer pacer) {
-        return content.transform(opened -> {
-            if (opened.failed()) {
-                ReadRefusal.send(opened.cause(), request.response());
-                return Future.succeededFuture();
-            }
-            Content whole = opened.result();
-            return new Pump(vertx, request, whole.body(), whole.isData() ? pacer : null).start(whole);
-        });
-    }
-
-    private Future<Void> start(Content content) {
         if (response.closed()) {
-            finish();
+            over.complete();
         } else {
-            response.setStatusCode(content.status()).headers().setAll(content.headers());
-            response.closeHandler(closed -> finish());
-            // A reader learns at once that its file exists, however slowly the bytes come.
-            response.writeHead();
-            pull();
+            response.closeHandler(closed -> hearReaderLeave());
         }
+    }
+
+    /** Completes once the answer is sent, or the reader is gone. */
+    public Future<Void> over() {
         return over.future();
     }
 
-    private void pull() {
-        if (!over.future().isComplete()) {
-            body.next(pacer == null ? MOST_CHUNK_BYTES : pacer.chunkBytes()).onComplete(this::pace, fault -> {
-                request.connection().close();
-                finish();
-            });
+    /** Completes if the read fails on its way, and not by its reader's choice. It does so before the reader can tell. */
+    public Future<Void> faulted() {
+        return faulted.future();
+    }
+
+    /** Breaks the read, even if its reader takes nothing. Any thread may call it. */
+    public void abort(String why) {
+        loop.runOnContext(now -> {
+            if (!over().isComplete()) {
+                faulted.tryComplete();
+                over.complete();
+                log(why);
+                VertxInternals.closeAtOnce(request.connection());
+            }
+        });
+    }
+
+    public void send(Future<Content> content) {
+        send(content, null);
+    }
+
+    void send(Future<Content> content, @Nullable Pacer pacer) {
+        content.onComplete(opened -> start(opened, opened.isData() ? pacer : null), fault -> {
+            hearStatus(ReadRefusal.statusOf(fault));
+            over.tryComplete();
+            ReadRefusal.send(fault, response);
+        });
+    }
+
+    private void hearStatus(int status) {
+        if (status >= 500 && !over().isComplete()) {
+            faulted.tryComplete();
         }
     }
 
-    private void pace(Buffer chunk) {
-        long waitMs = pacer == null ? 0 : (long) Math.ceil(1000 * pacer.take(chunk.length(), Pacers.nowS()));
-        if (waitMs > 0 && chunk.length() > 0) {
-            vertx.setTimer(waitMs, timer -> write(chunk));
-        } else {
-            write(chunk);
+    private void hearReaderLeave() {
+        stopWaiting();
+        if (hasStalled && !over().isComplete()) {
+            faulted.tryComplete();
+        }
+        over.tryComplete();
+    }
+
+    private void dropReader() {
+        hearReaderLeave();
+        VertxInternals.closeAtOnce(request.connection());
+    }
+
+    private void stopWaiting() {
+        hasStalled |= waitingSinceMs != NEVER && Monotonic.millis() - waitingSinceMs >= STALL_MS;
+        waitingSinceMs = NEVER;
+    }
+
+    private void log(String why) {
+        long nowMs = Monotonic.millis();
+        if (NEXT_LOG_MS.getAndUpdate(nextMs -> nowMs < nextMs ? nextMs : nowMs + LOG_PERIOD_MS) <= nowMs) {
+            LOG.info("Broke off the read of {}, since {}", request.path(), why);
         }
     }
 
-    private void write(Buffer chunk) {
-        if (over.future().isComplete()) {
-            return;
-        }
-        if (chunk.length() == 0) {
-            response.end();
-            finish();
-            return;
-        }
-        response.write(chunk);
-        if (response.writeQueueFull()) {
-            response.drainHandler(drained -> {
-                response.drainHandler(null);
-                pull();
-            });
-        } else {
-            vertx.runOnContext(next -> pull());
+    private void start(Content content, @Nullable Pacer pacer) {
+        stopWaiting();
+        hearStatus(content.status());
+        over().onComplete(ended -> content.body().close());
+        if (!over().isComplete()) {
+            response.setStatusCode(content.status()).headers().setAll(content.headers());
+            // A reader learns at once that its file exists, however slowly the bytes come.
+            response.writeHead();
+            new Transfer(content.body(), pacer).proceed();
         }
     }
 
-    private void finish() {
-        if (over.tryComplete()) {
-            body.close();
+    /**
+     * Takes a chunk, waits for its turn, and writes it. It goes on only when that has left: Vert.x would queue 16 writes for a
+     * reader that takes nothing, and the link would be spent on them.
+     */
+    private final class Transfer {
+        private final Body body;
+        private final @Nullable Pacer pacer;
+
+        Transfer(Body body, @Nullable Pacer pacer) {
+            this.body = body;
+            this.pacer = pacer;
+        }
+
+        void proceed() {
+            if (!over().isComplete()) {
+                waitingSinceMs = Monotonic.millis();
+                body.next(pacer == null ? MOST_CHUNK_BYTES : pacer.chunkBytes())
+                        .onComplete(this::take, fault -> abort("its source failed: " + fault.getMessage()));
+            }
+        }
+
+        private void take(Buffer chunk) {
+            stopWaiting();
+            if (chunk.length() == 0) {
+                if (over.tryComplete()) {
+                    response.end();
+                }
+                return;
+            }
+            double waitS = pacer == null ? 0 : pacer.take(chunk.length(), System.nanoTime() / 1e9);
+            if (waitS > 0) {
+                loop.owner().setTimer((long) Math.ceil(1000 * waitS), timer -> write(chunk));
+            } else {
+                loop.runOnContext(now -> write(chunk));
+            }
+        }
+
+        private void write(Buffer chunk) {
+            if (!over().isComplete()) {
+                response.write(chunk).onComplete(written -> proceed(), fault -> dropReader());
+            }
         }
     }
 }

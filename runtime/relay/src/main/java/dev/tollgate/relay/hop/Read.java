@@ -2,18 +2,29 @@ package dev.tollgate.relay.hop;
 
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * A request for a file, or a range of it.
  *
  * @param path {@code /FOLDER/FILE}, percent-encoded
- * @param range the Range header
+ * @param headers its range and its conditions
  * @param headOnly whether only the headers are wanted
  */
-public record Read(ReadRoute route, String path, @Nullable String range, boolean headOnly) {
+public record Read(ReadRoute route, String path, Map<String, String> headers, boolean headOnly) {
+    /** Those that are passed on from hop to hop. */
+    private static final List<String> HEADERS =
+            List.of("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since");
+
     public static Read of(HttpServerRequest request, ReadRoute route, String path) {
-        return new Read(
-                route, path, request.getHeader("Range"), request.method().equals(HttpMethod.HEAD));
+        Map<String, String> headers = new HashMap<>();
+        for (String name : HEADERS) {
+            if (request.headers().contains(name)) {
+                headers.put(name, String.join(", ", request.headers().getAll(name)));
+            }
+        }
+        return new Read(route, path, headers, request.method().equals(HttpMethod.HEAD));
     }
 }

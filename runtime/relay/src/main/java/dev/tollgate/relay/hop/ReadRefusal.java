@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** Why a read is not served. It reaches the reader as RFC 9457 problem details. */
 public final class ReadRefusal extends RuntimeException {
+    public static final int BEYOND_ALLOWANCE = 402;
+
     private static final long serialVersionUID = 1;
 
     private final int status;
@@ -17,12 +19,28 @@ public final class ReadRefusal extends RuntimeException {
         this.status = status;
     }
 
+    /** {@code where} is such as "on sin>fra". */
+    public static ReadRefusal beyondAllowance(String id, long allowedBytes, String where) {
+        return new ReadRefusal(
+                BEYOND_ALLOWANCE,
+                "This read would take " + id + " past the " + allowedBytes + " bytes that it may move " + where
+                        + ". Submit a query with a larger gb that replaces it, or read a smaller range.");
+    }
+
+    static ReadRefusal notFromANode() {
+        return new ReadRefusal(400, "This port serves only other nodes. Call the relay's URL.");
+    }
+
     /** Any other fault is one of a link or a disk on the way. */
+    static int statusOf(Throwable fault) {
+        return fault instanceof ReadRefusal refusal ? refusal.status : 502;
+    }
+
     public static void send(Throwable fault, HttpServerResponse response) {
         if (response.closed()) {
             return;
         }
-        int status = fault instanceof ReadRefusal refusal ? refusal.status : 502;
+        int status = statusOf(fault);
         String title = HttpResponseStatus.valueOf(status).reasonPhrase();
         if (status == 429 || status == 503) {
             response.putHeader("Retry-After", "1");

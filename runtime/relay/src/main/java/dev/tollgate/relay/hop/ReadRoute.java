@@ -1,6 +1,9 @@
 package dev.tollgate.relay.hop;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.formats.Binary;
+import dev.tollgate.model.Resource;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,20 +12,47 @@ import org.jspecify.annotations.Nullable;
  * The way that a read's bytes take, from where they lie to the reader.
  *
  * @param flow reads of one flow share its rate on each link
+ * @param tenant whose share of each node's reads it counts against
+ * @param tally null from a worker, or by way of a relay of the last release
  * @param at the stop that is asked now
  */
-public record ReadRoute(String flow, List<Stop> stops, int at) {
+public record ReadRoute(
+        String flow, @Nullable String tenant, @Nullable Tally tally, List<Stop> stops, int at) {
     /**
      * One site of a route.
      *
      * @param node null for the site's relay
      * @param bytesPerS the flow's rate on the link to the next stop
+     * @param allowance on that link, or at the last stop that of its site. Null is no limit.
      */
-    public record Stop(String site, @Nullable String node, double bytesPerS) {}
+    public record Stop(
+            String site,
+            @Nullable String node,
+            double bytesPerS,
+            @Nullable Allowance allowance) {}
+
+    /**
+     * The most that a flow may ever move.
+     *
+     * @param usedBytes as this route's last stop has counted them
+     */
+    public record Allowance(long bytes, long usedBytes) {}
+
+    /**
+     * The last stop's count of a flow.
+     *
+     * @param id differs once that count has been lost
+     * @param faults how many of the flow's reads a fault has broken
+     */
+    public record Tally(long id, int faults) {}
 
     /** As its last stop sees it. */
-    public static ReadRoute of(String flow, List<Stop> stops) {
-        return new ReadRoute(flow, stops, stops.size() - 1);
+    public static ReadRoute of(String flow, @Nullable String tenant, List<Stop> stops) {
+        return new ReadRoute(flow, tenant, null, stops, stops.size() - 1);
+    }
+
+    public ReadRoute tallied(Tally other) {
+        return new ReadRoute(flow, tenant, other, stops, at);
     }
 
     public List<String> sites() {
@@ -33,8 +63,26 @@ public record ReadRoute(String flow, List<Stop> stops, int at) {
         return stops.get(at);
     }
 
+    Stop last() {
+        return stops.get(stops.size() - 1);
+    }
+
+    Stop next() {
+        return stops.get(at + 1);
+    }
+
+    /** The one that leaves this stop. */
+    String link() {
+        return Resource.linkName(here().site, next().site);
+    }
+
+    /** As the stop that is asked knows it. */
+    Slots.Owner owner() {
+        return new Slots.Owner(requireNonNullElse(tenant, ""), flow);
+    }
+
     ReadRoute upstream() {
-        return new ReadRoute(flow, stops, at - 1);
+        return new ReadRoute(flow, tenant, tally, stops, at - 1);
     }
 
     String encode() {

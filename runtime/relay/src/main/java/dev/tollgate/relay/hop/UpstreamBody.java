@@ -14,15 +14,27 @@ import org.jspecify.annotations.Nullable;
  * not written by itself. One event loop uses it.
  */
 final class UpstreamBody implements Body {
+    static final int MOST_PIECE_BYTES = 32 << 10;
+
+    /**
+     * Vert.x reads 16 more pieces of a paused answer. If the end is among them, it gives the connection to another read, which
+     * this one would then hold up, or break when it stops. So an answer is never paused so near its end.
+     */
+    private static final int LAST_BYTES = 18 * MOST_PIECE_BYTES;
+
     private final HttpClientResponse response;
     private final Queue<Buffer> pieces = new ArrayDeque<>();
     private int queuedBytes;
+    private long unheardBytes;
+    private boolean paused;
     private @Nullable Promise<Buffer> wanted;
     private int wantedBytes;
     private @Nullable Throwable broken;
     private boolean ended;
 
     UpstreamBody(HttpClientResponse response) {
+        String length = response.getHeader("Content-Length");
+        unheardBytes = length == null ? Long.MAX_VALUE : Long.parseLong(length);
         this.response = response;
         response.handler(this::hear).exceptionHandler(this::fail).endHandler(end -> {
             ended = true;
@@ -33,7 +45,9 @@ final class UpstreamBody implements Body {
     private void hear(Buffer piece) {
         pieces.add(piece);
         queuedBytes += piece.length();
-        if (queuedBytes >= Pump.MOST_CHUNK_BYTES) {
+        unheardBytes -= piece.length();
+        if (queuedBytes > Pump.MOST_CHUNK_BYTES && unheardBytes > LAST_BYTES) {
+            paused = true;
             response.pause();
         }
         give();
@@ -63,9 +77,9 @@ final class UpstreamBody implements Body {
             taker.fail(broken);
             return;
         }
-        boolean paused = queuedBytes >= Pump.MOST_CHUNK_BYTES;
         Buffer chunk = join();
         if (paused && queuedBytes < Pump.MOST_CHUNK_BYTES) {
+            paused = false;
             response.resume();
         }
         taker.complete(chunk);
@@ -85,7 +99,6 @@ final class UpstreamBody implements Body {
     public void close() {
         if (!ended && broken == null) {
             fail(new IOException("the read was stopped"));
-            // A reset would leave a connection whose answer has come whole paused in the pool.
             response.request().connection().close();
         }
     }

@@ -27,7 +27,8 @@ final class Readiness {
 
     /** Whether the node is healthy, and reaches a leader in every cell that is not fenced. */
     CompletableFuture<Boolean> admits(Node node) {
-        return get(node, "/health")
+        // A relay is unhealthy while a folder is missing, and an engine may make its scratch folder later.
+        return get(node, node.role().equals("relay") ? "/live" : "/health")
                 .thenCompose(health -> health.statusCode() == 200 && node.serves()
                         ? get(node, "/v1/capacity").thenApply(Readiness::everyCellLeads)
                         : CompletableFuture.completedFuture(health.statusCode() == 200))

@@ -1,0 +1,56 @@
+package dev.tollgate.relay;
+
+import dev.tollgate.relay.hop.Content;
+import dev.tollgate.relay.hop.Forwarder;
+import dev.tollgate.relay.hop.Read;
+import dev.tollgate.relay.hop.ReadRefusal;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
+
+/**
+ * A reader's request, on its way along a route of its permit, and charged to its query.
+ *
+ * @param over completes when the reader is gone
+ */
+record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path, Future<Void> over) {
+    /** About what a request and its answer's headers put on a link, besides the reader's own text. */
+    private static final int REQUEST_BYTES = 256;
+
+    /** Takes the first of the routes whose links have allowance for it. */
+    Future<Content> open(List<Permit.Route> routes) {
+        return Future.succeededFuture().compose(nothing -> open(routes.get(0))).compose(content -> {
+            if (content.status() != ReadRefusal.BEYOND_ALLOWANCE || routes.size() == 1) {
+                return Future.succeededFuture(content);
+            }
+            content.body().close();
+            return open(routes.subList(1, routes.size()));
+        });
+    }
+
+    private Future<Content> open(Permit.Route route) {
+        Read read = Read.of(request, route.open(), path);
+        return Future.succeededFuture()
+                .compose(nothing -> {
+                    route.charge(REQUEST_BYTES
+                            + path.length()
+                            + read.headers().values().stream()
+                                    .mapToLong(String::length)
+                                    .sum());
+                    return forwarder.fetch(read, over);
+                })
+                .map(content -> charged(content, content.dataBytes(read), route))
+                .andThen(opened ->
+                        route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));
+    }
+
+    private static Content charged(Content content, long bytes, Permit.Route route) {
+        try {
+            route.charge(bytes);
+        } catch (ReadRefusal refusal) {
+            content.body().close();
+            throw refusal;
+        }
+        return content.metered(bytes, route::delivered, route::refund);
+    }
+}

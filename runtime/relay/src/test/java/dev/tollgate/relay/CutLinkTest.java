@@ -1,0 +1,54 @@
+package dev.tollgate.relay;
+
+import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ports.Ports;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class CutLinkTest {
+    private static final int SLOTS = 4;
+
+    @Test
+    @Timeout(120)
+    void readersThatGiveUpOnASilentRelayLeaveNoSlotTaken(@TempDir Path root) throws Exception {
+        Vertx vertx = Vertx.vertx();
+        int port = Ports.free();
+        Semaphore asked = new Semaphore(0);
+        Semaphore givenUp = new Semaphore(0);
+        try (ThreeRelays rig = new ThreeRelays(root, List.of(), SLOTS, own -> Ports.HOST + ":" + port)) {
+            HttpServerOptions options = new HttpServerOptions();
+            rig.tls.secure(options);
+            vertx.createHttpServer(options)
+                    .requestHandler(request -> {
+                        request.connection().closeHandler(closed -> givenUp.release());
+                        asked.release();
+                    })
+                    .listen(port, Ports.HOST)
+                    .await();
+            rig.admit("q", FAST_KBPS, 600, "abc");
+            for (int read = 0; read < 3 * SLOTS; read++) {
+                try (Socket reader = rig.dial("c")) {
+                    reader.getOutputStream().write(ThreeRelays.raw("/v1/queries/q/inputs/0/files/d/small"));
+                    assertThat(asked.tryAcquire(60, SECONDS))
+                            .as("the read got a slot")
+                            .isTrue();
+                }
+                assertThat(givenUp.tryAcquire(60, SECONDS))
+                        .as("its request was given up")
+                        .isTrue();
+            }
+        } finally {
+            vertx.close().await();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.tollgate.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PermitsTest {
+    private static final Placement PLACEMENT = new Placement(
+            List.of(new Placement.Part(0, 1, "b", List.of("a", "b"), List.of("b"))),
+            new Placement.Reserved(Map.of(), Map.of("a>b", 8L)),
+            0);
+
+    private final Permits permits = new Permits("b", 1, 100_000);
+
+    @Test
+    void noNumberOfOtherQueriesMakesItForgetOneThatIsHeld() {
+        Permit held = issue("t", "held");
+        Permit ended = issue("t", "ended");
+        permits.retire(issue("t", "held"));
+        permits.retire(ended);
+        assertThat(permits.trafficOf("ended")).isSameAs(ended.traffic);
+        for (int other = 0; other < 30_000; other++) {
+            permits.retire(issue("t", "q" + other));
+        }
+        assertThat(issue("t", "held").traffic).isSameAs(held.traffic);
+        assertThat(permits.trafficOf("ended")).isNotSameAs(ended.traffic);
+    }
+
+    @Test
+    void oneTenantGetsHalfTheMemory() {
+        List<Permit> greedy = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    while (greedy.size() < 1000) {
+                        greedy.add(issue("greedy", "q" + greedy.size()));
+                    }
+                })
+                .hasMessageContaining("too many of this tenant's queries");
+        assertThat(greedy.stream().mapToLong(Permit::heapBytes).sum()).isBetween(45_000L, 55_000L);
+        assertThat(issue("polite", "other").tenant).isEqualTo("polite");
+    }
+
+    private Permit issue(String tenant, String id) {
+        List<Input> inputs = List.of(new Input("", List.of("a"), 1, 1, 0, true, null, null));
+        return permits.issue(new Query(id, 1, 1, tenant, Map.of(), null, 0, null, 30, null, false, inputs), PLACEMENT);
+    }
+}
