@@ -179,3 +179,104 @@ Waiting for a cheaper placement cut the bill at 300 s from $42,900 to $28,900 on
 It had a budget of 0.25% of arrivals, and also applied in a single cell, which had slowed two refusals in `LeaderTest`. Now only room that other cells hold is doubted,
 and only by the first query to find a resource full in 20 s. A completion that is on its way from a client of the same cell is no longer waited for.
 Gathering was dropped untried against the new prices. A crowd that is queued together is still planned smallest first.
+
+## The third design
+
+This was built, and measured, with backfilling: held room was lent to queries that would end before it was needed. That is a feature, and
+was taken out before the release. The fixes below hold without it, but the trials' figures include it.
+
+Four small replays failed. Nothing was ever held at a site with a guarantee, even of one core. A newcomer never got in behind twelve backlogs, since ties went to the oldest.
+Held room turned away queries that would have ended in time. And one tenant's values priced another out of idle room. Writing them as tests, in `WaitingTest`, showed two more:
+a query that needs most of two sites starved, and so did one that was larger than the backlogs' queries.
+
+### What replaced what
+
+| before | now |
+| --- | --- |
+| One resource was held: the first that the refusal named. | The query is planned on the estate as it will be when its wait ends, and holds all that this plan lacks. Pools and quotas need no case of their own. |
+| All that fell free was held. | Only what the planned ends will not provide is held, and it is lent to queries that end in time. |
+| `RecentDemand` estimated the value turned away, the usual size and the usual time, with three constants to use them. | It is gone. With backfilling, each query that must end costs one like it, and the running queries say what those are worth. |
+| A holder could find that it could not pay for the room. | A second plan asks first. |
+| The order was value over cores held. | It is value over work, and grows with each round of turns that a tenant misses. |
+
+**We meant to write less code, and did not.** It grew by about 250 lines. The constants went from 17 to 13, in `WaitingRules` and `TimeoutPolicy`.
+
+We worked through start-time fair queueing on paper, and did not build it. A tenant's debt would delay its one urgent query, a worthless giant would move the virtual time
+past the precision of a double, and a newcomer behind 50 backlogs on one slot would wait a whole round, which was longer than its wait. Counting missed rounds has none of these.
+Holding only for the head of the line, as EASY does, was dropped on paper too: a head that can never start would stop all holding.
+
+### Trials
+
+Replays with a wait of 300 s. Entries are the percent of value refused, the percent of work admitted, and the bill, as means over the seeds. The variants were system properties in scratch builds.
+One run of `facebook` moves by 0.1 or more with any change at all, so only its seven-seed column can tell designs apart.
+
+| design | `facebook`, seeds 2 to 8 | `facebook`, 2 and 3 | `ctc`, 2 and 3 |
+| --- | --- | --- | --- |
+| the second design | 1.74, 75.7, $13,300 | 1.74, 75.0, $13,300 | 0.54, 92.4, $32,000 |
+| nothing is held | | 1.79, 74.0, $13,300 | 0.55, 92.2, $31,400 |
+| links are held like cores | 1.83, 75.0, $12,700 | 1.83, 74.6, $12,700 | 0.59, 92.0, $31,600 |
+| the same, with an allowance of 10 | 1.76, 75.8, $13,000 | 1.72, 74.9, $13,000 | 0.54, 92.3, $31,200 |
+| links are never held | 1.73, 75.7, $13,300 | 1.86, 75.9, $13,400 | |
+| **a link costs five times as much to hold** | 1.77, 76.1, $13,100 | 1.79, 75.8, $13,100 | 0.58, 92.2, $31,400 |
+
+Holding still gains nothing on these traces, and links again were where it hurt. Never holding a link was as good, but would starve a large transfer whatever its value.
+A lower allowance for everything would do the same to a query of value 1 that needs most of a site.
+
+These changed the form in which links are held like cores, and none was kept:
+
+| change | `facebook`, 2 and 3 | `ctc`, 2 and 3 |
+| --- | --- | --- |
+| cores in the order, in place of work | no change: it has one tenant | 0.58, 92.3, $31,900 |
+| the smallest first within a tenant | 1.81, 70.9, $12,500 | 0.61, 91.7, $31,300 |
+| 16 vain plans for a release, and naps of 8 s at most | 1.93, 75.1, $12,700 | 0.59, 92.3, $32,200 |
+| 2 vain plans | 1.88, 74.1, $12,600 | 0.55, 92.1, $31,500 |
+| a delay counts 4 times as much against a saving | 1.86, 74.4, $12,900 | 0.55, 92.5, $39,600 |
+| 0.4 times as much | 1.77, 75.2, $12,700 | 0.56, 91.9, $29,300 |
+
+
+Seed 1 was run once, at the end. With 300 s, `facebook`, `lcg` and `ctc` refuse 0.04 to 0.10 less, `alibaba` the same, and every bill is 2 to 4% lower. Without a wait, `lcg` went from 7.18% to 7.19%, and
+from $58,900 to $59,300. The new order also applies to queries that wait under a second for news of a release, and counting cores instead gives the old figures. Seeds 2 to 4 did not move at all, so we left it.
+
+**A stale forecast starved the holder.** The running queries' ends were gathered once a second. With backfill of half a second, all of them had ended by then, the resource looked
+unknown, and the start moved a minute out. New bookings now join the gathered ends.
+
+### Loud values
+
+Two tenants each ask for three quarters of a site. One states a value of 10^9, and the other 1. At best the second has two thirds refused, and it had 96%, with a fifth of the site idle.
+If the values were true, that would be right: any chance of turning the first away outweighs all of the second. But anyone can state any value.
+So to one tenant, the others' values count for at most a multiple of its own. Entries are means of seeds 2 to 4, or seed 1 in the rows with one figure.
+
+| multiple | the polite tenant's refused | the loud tenant's |
+| --- | --- | --- |
+| no limit | 95% | 0.7% |
+| 10 | 80% | |
+| 5 | 72% | 4.5% |
+| **4** | 73% | |
+| 3 | 68% | 6.3% |
+
+The price is that a tenant whose high values are true loses about 5% of its queries in such an overload. A guarantee or a wait protects it.
+The limit is between tenants, so one tenant's own values still rank its queries, and traffic of equal values is priced as before.
+We did not take the unit of the prices from the quietest tenant, since one that whispers could then bring all prices down.
+The simulation found that a value of 0 made the discount infinite. Such a query now gets none.
+
+## Other numbers
+
+The four small replays were swept. `large_beside_guarantee` passed all 16 settings (three owners, 1 to 1,000 cores), `many_backlogs` all 19 (1 to 100 tenants, 1 to 50 slots) and `loud_value` all 13 (1 to 10^9).
+
+
+## Did other rows get worse?
+
+On seed 1, several rows differ from the second release's by a last digit, either way. The runs part when one commit comes a millisecond later, or queries that wait for news go in another order, and prices then amplify it.
+As a control, each arrival of seed 1 was moved by up to 2 ms. The second release itself then refused 6.36 to 6.61% of `ctc` for $23,500 to $23,800, and 1.56 to 1.64% of `alibaba` for $14,000 to $14,300.
+
+These are paired differences, new less old, on seeds 2 and up and on those moved traces, with standard errors. One pair of each but `ctc` was run before the wait for a due release.
+
+| trace | pairs | value refused, points | work, points | bill, % |
+| --- | --- | --- | --- | --- |
+| `facebook` | 11 | +0.02 ± 0.03 | -0.1 ± 0.2 | -0.2 ± 0.1 |
+| `ctc` | 7 | +0.01 ± 0.04 | +0.05 ± 0.07 | +0.2 ± 0.4 |
+| `alibaba` | 4 | -0.01 ± 0.01 | +0.02 ± 0.04 | +0.1 ± 0.1 |
+| `lcg` | 3 | -0.03 ± 0.02 | +0.03 ± 0.08 | +0.1 ± 0.2 |
+| `ocean` | 2 | -0.01 ± 0.02 | +0.03 ± 0.06 | +0.1 ± 0.1 |
+
+With a wait of 300 s, `facebook` refused 0.17 less on both seeds tried. We found no loss to mend, and fitted nothing to seed 1.

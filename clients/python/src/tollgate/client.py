@@ -56,7 +56,7 @@ class Client:
         yield from self._hold(*self._renew(query_id, self._deadline()), on_lost)
 
     def _hold(self, record: Record, asked_at: float, on_lost: Callable[[str], None] | None) -> Iterator[Reservation]:
-        reservation = Reservation(record, asked_at, self._renew, self._admit, on_lost)
+        reservation = Reservation(record, asked_at, self._renew, self._admit, self._release, on_lost)
         ending, body = "cancel", None
         try:
             yield reservation
@@ -120,7 +120,7 @@ class Client:
             record, asked_at = self._submit(named)
             # A promise counts from when it was asked for, so little may be left of it after a wait.
             left_s = asked_at + record.remaining_s - time.monotonic()
-            if record.may_run and left_s < query.get("lease_s", DEFAULT_LEASE_S) / 2:
+            if record.held and left_s < query.get("lease_s", DEFAULT_LEASE_S) / 2:
                 return self._renew(record.id, self._deadline())
         except Conflict:
             # Without the holder's name, only a different query conflicts.

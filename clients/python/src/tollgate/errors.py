@@ -40,7 +40,7 @@ class NotAdmitted(_AboutRecord):
     """The query was rejected, or its ID has run or is running elsewhere. A new attempt needs a new ID."""
 
     def __str__(self) -> str:
-        if self.record.may_run:
+        if self.record.held:
             return f"{self.record.id} is held by another submitter. Use a new ID."
         if self.record.lease_state:
             return f"The lease of {self.record.id} has already ended: {self.record.lease_state}. Use a new ID."

@@ -107,9 +107,14 @@ class Record:
     json: dict[str, Any]
 
     @property
-    def may_run(self) -> bool:
-        """Whether the lease was held when the cluster answered."""
+    def held(self) -> bool:
+        """Whether the lease had not ended when the cluster answered."""
         return self.lease_state == "held"
+
+    @property
+    def may_run(self) -> bool:
+        """Whether the answer promised the holder any time."""
+        return self.held and self.remaining_s > 0
 
     @property
     def down(self) -> list[str]:

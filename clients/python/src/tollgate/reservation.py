@@ -11,6 +11,8 @@ from .model import Actual, Query, Record
 # Each returns a record, and when the request that got it was sent. A renewal has an ID and a deadline.
 Renew = Callable[[str, float], tuple[Record, float]]
 Admit = Callable[[Query], tuple[Record, float]]
+# Takes an ID, "complete" or "cancel", and a body.
+Release = Callable[[str, str, object], None]
 
 LEAST_GAP_S = 0.1
 
@@ -19,7 +21,13 @@ class Reservation:
     """Made by `Client.reserve`. Set `actual` before the block ends to report what the query used."""
 
     def __init__(
-        self, record: Record, asked_at: float, renew: Renew, admit: Admit, on_lost: Callable[[str], None] | None
+        self,
+        record: Record,
+        asked_at: float,
+        renew: Renew,
+        admit: Admit,
+        release: Release,
+        on_lost: Callable[[str], None] | None,
     ) -> None:
         self._take(record, asked_at)
         self.actual: Actual | None = None
@@ -27,6 +35,7 @@ class Reservation:
         self._why_lost = "The lease could not be renewed in time."
         self._renew = renew
         self._admit = admit
+        self._release = release
         self._on_lost = on_lost
         self._ended = threading.Event()
         self._changed = threading.Condition()
@@ -55,6 +64,7 @@ class Reservation:
         `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is still held.
         """
         self.check()
+        replaced = self.id
         self._replacing = True
         try:
             record, asked_at = self._admit({**query, "replaces": self.id})
@@ -64,6 +74,8 @@ class Reservation:
             with self._changed:
                 self._replacing = False
                 self._changed.notify()
+        # The cluster keeps the old query's room until it knows that the holder has heard.
+        self._release(replaced, "complete", None)
 
     def stop_renewing(self) -> None:
         with self._changed:
@@ -71,7 +83,7 @@ class Reservation:
             self._changed.notify()
 
     def _take(self, record: Record, asked_at: float) -> None:
-        if record.placement is None or not record.may_run:
+        if record.placement is None or not record.held:
             raise NotAdmitted(record)
         self.id = record.id
         self.placement = record.placement
@@ -102,12 +114,12 @@ class Reservation:
             # A renewal can hear of a replacement before its submit does.
             if record.id != self.id or (self._replacing and record.lease_state == "completed"):
                 return True
-            if not record.may_run:
+            if not record.held:
                 self._why_lost = f"The lease has ended: {record.lease_state}."
             elif self.may_run:
                 self._promised_until = max(self._promised_until, asked_at + record.remaining_s)
                 self.down = record.down
-        return record.may_run
+        return record.held
 
     def _lose(self) -> None:
         if not self._ended.is_set():

@@ -44,7 +44,7 @@ async function look() {
   const decided = record.decision === "admit" || record.decision === "reject";
   if (decided) own.asked ??= await get(`${path}/query?timeout_s=${CELL_TIMEOUT_S}`).catch(() => null);
   if (own !== followed) return;
-  own.settled = decided && !record.may_run;
+  own.settled = decided && record.lease?.state !== "held";
   show(own.id, explain(record, own.asked));
   showPlacement(record.placement ?? null);
 }

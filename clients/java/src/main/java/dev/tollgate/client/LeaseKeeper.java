@@ -86,7 +86,7 @@ final class LeaseKeeper {
                 reservation.lose(TOO_LATE);
             }
             reservation.update(record, askedUs);
-            if (!record.mayRun() && record.lease() != null) {
+            if (!record.held() && record.lease() != null) {
                 String state = record.lease().state().name().toLowerCase(Locale.ROOT);
                 reservation.lose("The lease has ended: " + state + ".");
             }

@@ -48,7 +48,7 @@ public final class Reservation implements AutoCloseable {
 
     /** Whether another caller holds the lease. This one may then neither run the work nor end it. */
     public boolean heldByAnother() {
-        return !own && record.mayRun();
+        return !own && record.held();
     }
 
     public String id() {
@@ -104,14 +104,15 @@ public final class Reservation implements AutoCloseable {
             throw new IllegalStateException(id() + " is another holder's.");
         }
         CompletableFuture<Reservation> answer = new CompletableFuture<>();
-        replaced = answer.handle((other, fault) -> fault == null && other.mayRun());
+        replaced = answer.handle((other, fault) -> fault == null && other.record.held());
         var unused = client.reserve(next.withReplaces(id())).whenComplete((other, fault) -> {
             if (fault != null) {
                 answer.completeExceptionally(fault);
                 return;
             }
-            if (other.mayRun()) {
-                abandon();
+            if (other.record.held()) {
+                // The cluster keeps this one's room until it knows that the holder has heard.
+                var unusedCompletion = complete(null);
             }
             if (!answer.complete(other)) {
                 var unusedCancel = other.cancel();
@@ -122,12 +123,12 @@ public final class Reservation implements AutoCloseable {
 
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
         whileKept.set(null);
-        return own && record.mayRun() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
+        return own && record.held() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
     }
 
     public CompletableFuture<QueryRecord> cancel() {
         whileKept.set(null);
-        return own && record.mayRun() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
+        return own && record.held() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
@@ -144,7 +145,7 @@ public final class Reservation implements AutoCloseable {
     }
 
     boolean kept() {
-        return whileKept.get() != null && record.mayRun();
+        return whileKept.get() != null && record.held();
     }
 
     long promisedUntilUs() {
@@ -159,7 +160,7 @@ public final class Reservation implements AutoCloseable {
         }
         List<String> before = down();
         record = latest;
-        if (latest.mayRun() && !before.equals(down())) {
+        if (latest.held() && !before.equals(down())) {
             // A listener that throws must not end the renewals.
             var unused = CompletableFuture.completedFuture(down()).thenAccept(onDown);
         }

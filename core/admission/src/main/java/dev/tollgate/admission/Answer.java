@@ -3,7 +3,7 @@ package dev.tollgate.admission;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.status.CellReport;
-import dev.tollgate.admission.waiting.WaitingQuery;
+import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A leader's reply to a {@link Request}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Answer {
+    Answer RESIGNED = new Unavailable("The cell is changing its leader.");
+    Answer OVERLOADED = new Overloaded("The cell has more queries from this tenant than it can decide in time.");
+
     /** 200. */
     @JsonTypeName("Recorded")
     record Recorded(QueryRecord record) implements Answer {}

@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.Lineage;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.ClusterConfig;
@@ -19,9 +20,23 @@ public sealed interface Message {
     @JsonTypeName("Crossing")
     record Crossing(String replyTo, long epoch, long nonce, String from) implements Message {}
 
-    /** From site {@code to} back to the leader: proof of the link, or of the site if {@code from} is the same. */
+    /**
+     * From site {@code to} back to the leader: proof of the link, or of the site if {@code from} is the same.
+     *
+     * @param clock the agent's, as it answered
+     */
     @JsonTypeName("Echo")
-    record Echo(long epoch, long nonce, String from, String to, long healthyMillicores) implements Message {}
+    record Echo(
+            long epoch,
+            long nonce,
+            String from,
+            String to,
+            long healthyMillicores,
+            @Nullable ClockReading clock) implements Message {
+        public Echo(long epoch, long nonce, String from, String to, long healthyMillicores) {
+            this(epoch, nonce, from, to, healthyMillicores, null);
+        }
+    }
 
     /**
      * From one leader to another: all that it has to say, so that only the latest counts.
@@ -50,8 +65,10 @@ public sealed interface Message {
      * @param events how many its history has
      * @param seen the furthest that it has seen the receiver's log
      * @param formerUse by move, the most that it has in use or on loan under the old index
+     * @param bounds by move, the most that all cells together have in use under the old index. The last release sends none.
      */
-    record Status(Lineage lineage, long events, Lineage.@Nullable Mark seen, long[] formerUse) {}
+    record Status(
+            Lineage lineage, long events, Lineage.@Nullable Mark seen, long[] formerUse, long @Nullable [] bounds) {}
 
     /**
      * By the owner's resources, in order.
@@ -67,16 +84,12 @@ public sealed interface Message {
             long[] lent,
             long[] usedByOthers,
             long[] allowance,
-            long longestLeaseS,
+
             int @Nullable [] draining,
             long @Nullable [] standing,
             @Nullable Grant term) {
-        public Offer(long[] lent, long[] usedByOthers, long[] allowance, long longestLeaseS) {
-            this(lent, usedByOthers, allowance, longestLeaseS, null, null, null);
-        }
-
         public Offer withUsedByOthers(long[] other) {
-            return new Offer(lent, other, allowance, longestLeaseS, draining, standing, term);
+            return new Offer(lent, other, allowance, draining, standing, term);
         }
     }
 
@@ -99,10 +112,5 @@ public sealed interface Message {
             long[] returned,
             long[] need,
             boolean[] warm,
-            long longestLeaseS,
-            @Nullable TermRequest term) {
-        public Demand(long[] returned, long[] need, boolean[] warm, long longestLeaseS) {
-            this(returned, need, warm, longestLeaseS, null);
-        }
-    }
+            @Nullable TermRequest term) {}
 }

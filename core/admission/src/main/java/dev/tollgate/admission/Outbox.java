@@ -24,6 +24,11 @@ public interface Outbox {
         throw new IllegalStateException(what, cause);
     }
 
+    /** New queries are turned away while the replicas have no room for more leases. */
+    default LeaseMemory leaseMemory() {
+        return LeaseMemory.UNBOUNDED;
+    }
+
     /** Microseconds of real time, read on any thread. It only shares out planning time, and in virtual time it stands still. */
     default long stopwatch() {
         return 0;

@@ -1,2 +1,2 @@
-/** What a cell leader does: plan, prove life, borrow, propose and answer. Pure. */
+/** What a cell's leader is asked, answers and tells. The packages below are the leader itself. Pure. */
 package dev.tollgate.admission;

@@ -2,7 +2,7 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.admission.scheduling.Attempt;
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.scheduling.Drafts;
 import dev.tollgate.admission.scheduling.Intake;
 import dev.tollgate.admission.state.LeaderContext;
@@ -75,26 +75,26 @@ class DraftsTest implements Outbox {
     @Test
     void aDraftFallsOnceAHundredthOfItsSiteIsBooked() {
         drafts.make(queue(50, 1), Intake.TURN);
-        ams.earmarked = 10_000;
+        ams.addBooked(10_000, 0);
         assertThat(drafts.standing(1)).isNotNull();
-        ams.earmarked++;
+        ams.addBooked(1, 0);
         assertThat(drafts.standing(1)).isNull();
     }
 
     @Test
     void nearTheTopItFallsSoonerAndAlwaysIfItNoLongerFits() {
-        ams.reserved = ams.capacity() - 8000;
-        context.states().get(context.states().estate().resourceIndex("fra")).reachable = false;
+        ams.addBooked(ams.capacity() - 8000, 0);
+        context.states().get(context.states().estate().resourceIndex("fra")).setReachable(false);
         drafts.make(queue(50, 1), Intake.TURN);
-        ams.earmarked = 2000;
+        ams.addBooked(2000, 0);
         assertThat(drafts.standing(1).claims().size()).isPositive();
-        ams.earmarked++;
+        ams.addBooked(1, 0);
         assertThat(drafts.standing(1)).isNull();
 
-        ams.earmarked = 0;
+        ams.addBooked(-2001, 0);
         drafts.make(queue(50, 7.5), Intake.TURN);
         assertThat(drafts.standing(1).claims().size()).isPositive();
-        ams.earmarked = 1000;
+        ams.addBooked(1000, 0);
         assertThat(drafts.standing(1)).isNull();
     }
 

@@ -2,9 +2,9 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.requests.FairShare;
 import dev.tollgate.admission.requests.MemoryBudget;
-import dev.tollgate.admission.scheduling.Attempt;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
@@ -53,13 +53,43 @@ class FairnessTest {
 
     @Test
     void aTenantsWaitingQueriesLeaveRoomForOthersAndForItsOwnPromptOnes() {
-        MemoryBudget memory = new MemoryBudget();
+        MemoryBudget memory = new MemoryBudget(LeaseMemory.UNBOUNDED, () -> 0);
         Attempt hog = new Attempt(query("q", "hog", 1), 1, 60, 0, false);
         assertThat(IntStream.range(0, 200_000).filter(i -> memory.tryAdd(hog)).count())
                 .isEqualTo(100_000);
         assertThat(memory.tryAdd(new Attempt(query("q", "other", 1), 1, 60, 0, false)))
                 .isTrue();
         assertThat(memory.tryAdd(new Attempt(query("q", "hog", 1), 1, 0, 0, false)))
+                .isTrue();
+    }
+
+    @Test
+    void aTenantsLeasesAndUndecidedQueriesTogetherLeaveRoomForOthersAndForReplacements() {
+        LeaseMemory leases = new LeaseMemory() {
+            @Override
+            public long freeBytes() {
+                return 200L * MemoryBudget.ORDINARY_BYTES;
+            }
+
+            @Override
+            public long bytesOf(String tenant) {
+                return tenant.equals("hog") ? 700L * MemoryBudget.ORDINARY_BYTES : 0;
+            }
+        };
+        MemoryBudget memory = new MemoryBudget(leases, () -> 0);
+        Query more = query("q", "hog", 1);
+        assertThat(IntStream.range(0, 1000).filter(i -> memory.tryAdd(new Attempt(more, 1, 60, 0, false))))
+                .hasSize(100);
+        assertThat(memory.tryAdd(new Attempt(more, 1, 0, 0, false))).isFalse();
+        assertThat(memory.tryAdd(new Attempt(more.withReplaces("old"), 1, 0, 0, false)))
+                .isTrue();
+        assertThat(memory.tryAdd(new Attempt(more.withTenant("other"), 1, 0, 0, false)))
+                .isTrue();
+
+        MemoryBudget unheard = new MemoryBudget(leases, () -> 380);
+        assertThat(unheard.tryAdd(new Attempt(more.withReplaces("old"), 1, 0, 0, false)))
+                .isFalse();
+        assertThat(unheard.tryAdd(new Attempt(more.withTenant("other"), 1, 0, 0, false)))
                 .isTrue();
     }
 

@@ -2,10 +2,12 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.Lineage;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.ledger.TermRequest;
@@ -28,6 +30,9 @@ import org.junit.jupiter.api.Test;
 
 /** Orders of events that once broke a promise. The leader is that of cell 1 of 4, and cell n owns only site sn. */
 class LateInputsTest implements Outbox {
+    private static final Message.Status STATUS =
+            new Message.Status(new Lineage(List.of(), new Lineage.Mark(1, 0, 0)), 0, null, new long[0], new long[0]);
+
     private static final Topology TOPOLOGY = topology(1);
     private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 4, 3));
     private static final Query AT_HOME = Query.of("q@s1", 10, List.of(Input.of(List.of("s1"), 1, 1)));
@@ -68,7 +73,7 @@ class LateInputsTest implements Outbox {
         List<Answer> retry = send(new Request.Submit(AT_HOME, 10_000));
         leader.applied(heldUp, now);
         leader.resign();
-        assertThat(retry).containsExactly(Leader.RESIGNED);
+        assertThat(retry).containsExactly(Answer.RESIGNED);
     }
 
     @Test
@@ -165,10 +170,10 @@ class LateInputsTest implements Outbox {
         ClusterConfig next = wanted.equals(config.topology()) ? config : config.amend(wanted);
         long[] lent = {0, 5000};
         Message.Grant grant = new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of()), 0, 0, null);
-        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], 60, null, lent, grant);
-        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], 0);
+        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant);
+        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null);
         leader.receive(
-                new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], null),
+                new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], STATUS),
                 now);
     }
 
@@ -243,7 +248,7 @@ class LateInputsTest implements Outbox {
     void aDeposedOwnerIgnoresTheReturnOfWhatItsSuccessorLent() {
         hear(2, 0, 700, null, List.of());
         pass(1000);
-        assertThat(proposed).isEmpty();
+        assertThat(proposed).as("all but the note of the sender's progress").allMatch(Entry.Seen.class::isInstance);
     }
 
     @Test
@@ -323,10 +328,10 @@ class LateInputsTest implements Outbox {
         TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of());
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
         Message.Offer offer =
-                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, 60, null, null, grant);
-        Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], 0);
+                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant);
+        Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null);
         long version = config == null ? 1 : config.version();
         leader.receive(
-                new Message.Gossip(cell, 1, ++now, version, config, fenced, offer, demand, new double[0], null), now);
+                new Message.Gossip(cell, 1, ++now, version, config, fenced, offer, demand, new double[0], STATUS), now);
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.state.Proposals;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
@@ -150,7 +151,7 @@ class LeaderTest implements Outbox {
         now += 3_000_000;
         runFor(10);
 
-        assertThat(answers).containsExactly(Leader.OVERLOADED);
+        assertThat(answers).containsExactly(Answer.OVERLOADED);
         List<Answer> retried = submit(query("q", 1, "ams"));
         runFor(400);
         assertThat(result(retried)).isEqualTo("ams");
@@ -164,7 +165,7 @@ class LeaderTest implements Outbox {
             runFor(900);
         });
 
-        assertThat(answers).containsExactly(Leader.OVERLOADED);
+        assertThat(answers).containsExactly(Answer.OVERLOADED);
         health.put("ams", 10_000L);
         runFor(200);
         List<Answer> retried = submit(query("q", 1, "ams"));
@@ -312,6 +313,6 @@ class LeaderTest implements Outbox {
         List<Answer> read = send(new Request.Get("q"));
         runFor(1);
         leader.resign();
-        assertThat(List.of(submitted, read)).containsOnly(List.of(Leader.RESIGNED));
+        assertThat(List.of(submitted, read)).containsOnly(List.of(Answer.RESIGNED));
     }
 }

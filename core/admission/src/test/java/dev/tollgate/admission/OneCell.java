@@ -1,8 +1,10 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
@@ -127,7 +129,10 @@ final class OneCell implements Outbox, Agent.Network {
 
     private void deliver(String site, Message message) {
         if (!deadSites.contains(site)) {
-            time.at(time.now() + HALF_TRIP, () -> new Agent(site, this).receive(message, Agent.FULLY_HEALTHY));
+            time.at(
+                    time.now() + HALF_TRIP,
+                    () -> new Agent(site, this, () -> new ClockReading(0, time.now()))
+                            .receive(message, Agent.FULLY_HEALTHY));
         }
     }
 }

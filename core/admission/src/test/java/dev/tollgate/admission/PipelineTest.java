@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.admission.liveness.ProofOfLife;
 import dev.tollgate.admission.scheduling.TimeoutPolicy;
+import dev.tollgate.admission.state.Silences;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
@@ -250,7 +251,7 @@ class PipelineTest {
 
     @Test
     void everyReasonToWaitFitsInTheTimeToSecure() {
-        assertThat(List.of(TimeoutPolicy.GRACE, TimeoutPolicy.SETTLING, TimeoutPolicy.LONGEST_NEWS_WAIT))
+        assertThat(List.of(Silences.GRACE, TimeoutPolicy.SETTLING, TimeoutPolicy.LONGEST_NEWS_WAIT))
                 .allMatch(wait -> wait < TimeoutPolicy.SECURING_TIME);
         assertThat(TimeoutPolicy.SECURING_TIME).isLessThan(ProofOfLife.MAX_AGE);
     }

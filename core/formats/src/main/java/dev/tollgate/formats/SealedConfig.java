@@ -13,12 +13,11 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.FeatureLevel;
 import java.io.IOException;
 
 /**
- * Wraps a configuration above level zero in a run of bytes. The first release skips fields that it does not know, so it
- * would go on with a log or a checkpoint that it half understands. This form stops it.
+ * Wraps a configuration in a run of bytes. The first release, whose plain form is still read, skips fields that it does
+ * not know, so it would go on with a log or a checkpoint that it half understands. This form stops it.
  */
 final class SealedConfig {
     private static final ObjectMapper PLAIN = Mappers.common(SmileMapper.builder())
@@ -33,11 +32,7 @@ final class SealedConfig {
             @Override
             public void serialize(ClusterConfig config, JsonGenerator out, SerializerProvider provider)
                     throws IOException {
-                if (config.featureLevel() == FeatureLevel.ZERO) {
-                    PLAIN.writeValue(out, config);
-                } else {
-                    out.writeBinary(PLAIN.writeValueAsBytes(config));
-                }
+                out.writeBinary(PLAIN.writeValueAsBytes(config));
             }
         });
         module.addDeserializer(ClusterConfig.class, new JsonDeserializer<>() {

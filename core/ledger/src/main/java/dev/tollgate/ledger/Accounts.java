@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
@@ -18,7 +19,8 @@ final class Accounts {
     private final int cell;
     private final EventWriter events;
     private final Loans loans;
-    private long[] fencedAtMs;
+    private Fences fences;
+    private long dateMs;
     private Custody custody;
     private Estate estate;
     private long[] reserved;
@@ -29,19 +31,19 @@ final class Accounts {
         cell = snapshot.cell();
         estate = new Estate(snapshot.charter());
         loans = new Loans(snapshot.loans());
-        fencedAtMs = snapshot.fencedAtMs().clone();
+        fences = new Fences(snapshot.fencedAtMs(), snapshot.fencedOnMs()).grownTo(estate.cellCount());
         capacityInForce = snapshot.capacityInForce().clone();
         custody = snapshot.custody();
         reserved = new long[estate.resourceCount()];
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }
 
-    /** The extra hundredth and second allow for the two cells' clock rates and ticks. */
-    static boolean reclaimable(long fencedAtMs, long clockMs, Loans loans, int owner, int borrower) {
-        Terms.Granted term = loans.terms().grantedTo(borrower);
-        return fencedAtMs != LedgerView.NOT_FENCED
-                && clockMs >= fencedAtMs + loans.longestLeaseS(owner, borrower) * 1010 + 1000
-                && (term == null || term.over(clockMs));
+    /** Follows the date of each batch. */
+    void moveTo(long timeMs) {
+        dateMs = timeMs;
+        if (estate.hasLevel(FeatureLevel.TWO)) {
+            fences = fences.datedAt(timeMs);
+        }
     }
 
     Loans loans() {
@@ -49,7 +51,7 @@ final class Accounts {
     }
 
     boolean fenced(int other) {
-        return fencedAtMs[other] != LedgerView.NOT_FENCED;
+        return fences.has(other);
     }
 
     Estate estate() {
@@ -64,23 +66,25 @@ final class Accounts {
         return capacityInForce.clone();
     }
 
-    LedgerView books(long clockMs, int liveLeases, LogProgress progress) {
+    LedgerView books(long clockMs, int liveLeases, int replacedLeases, LogProgress progress) {
         return new LedgerView(
                 estate,
                 cell,
                 reserved.clone(),
                 loans.copy(),
-                fencedAtMs.clone(),
+                fences,
                 clockMs,
+                dateMs,
                 events.tally(),
                 liveLeases,
+                replacedLeases,
                 progress,
                 custody);
     }
 
     /** Why the claims cannot be reserved once {@code freed} is released, or null if they can. */
     @Nullable
-    String obstacle(Claims claims, Claims freed, double leaseS) {
+    String obstacle(Claims claims, Claims freed) {
         if (shutOut()) {
             return "this cell is fenced";
         }
@@ -89,11 +93,6 @@ final class Accounts {
             Resource resource = estate.resource(index);
             if (claims.amounts()[i] > spare(index) + freed.amountOf(index)) {
                 return resource.name() + " has no room";
-            }
-            if (resource.owner() != cell
-                    && !estate.hasLevel(FeatureLevel.ONE)
-                    && leaseS > loans.longestLeaseS(resource.owner(), cell)) {
-                return "the owner of " + resource.name() + " has not allowed so long a lease";
             }
         }
         return null;
@@ -140,10 +139,14 @@ final class Accounts {
         if (more > (borrower == cell ? spare(resource) : loans.outstanding(resource, borrower))) {
             return new Outcome.Refused("that much of the loan is not idle");
         }
-        if (borrower != cell
-                && fenced(borrower)
-                && !reclaimable(fencedAtMs[borrower], clockMs, loans, cell, borrower)) {
-            return new Outcome.Refused("the fenced cell's leases may still run");
+        if (borrower != cell && fenced(borrower)) {
+            if (!loans.leasesRanOut(cell, borrower, fences, clockMs)) {
+                return new Outcome.Refused("the fenced cell's leases may still run");
+            }
+            BillingPeriod period = BillingPeriod.of(estate.resource(resource).name());
+            if (period != null && fences.isDated(borrower) && !fences.spentNothingIn(period, borrower, dateMs)) {
+                return new Outcome.Refused("the fenced cell may have spent it");
+            }
         }
         loans.setReturned(resource, borrower, total);
         writeLoan(resource, borrower, null);
@@ -173,8 +176,7 @@ final class Accounts {
         Estate before = estate;
         estate = new Estate(config);
         custody = custody.amended(before, estate, cell, clockMs);
-        fencedAtMs = Arrays.copyOf(fencedAtMs, estate.cellCount());
-        Arrays.fill(fencedAtMs, before.cellCount(), estate.cellCount(), LedgerView.NOT_FENCED);
+        fences = fences.grownTo(estate.cellCount());
         reserved = Arrays.copyOf(reserved, estate.resourceCount());
         capacityInForce = Arrays.copyOf(capacityInForce, estate.resourceCount());
         loans.grow(estate);
@@ -184,8 +186,9 @@ final class Accounts {
     }
 
     Outcome fence(int other, long clockMs) {
-        if (fencedAtMs[other] == LedgerView.NOT_FENCED) {
-            fencedAtMs[other] = clockMs;
+        if (!fenced(other)) {
+            fences = fences.adding(other, clockMs);
+            moveTo(dateMs);
             events.write((seq, time) -> new Event.Fence(seq, time, cellName(other)));
         }
         return DONE;
@@ -199,6 +202,10 @@ final class Accounts {
     void withhold(int resource, long amount) {
         custody = custody.withholdingAtMost(resource, amount);
         enforceCapacityIfDrained(resource);
+    }
+
+    void drained(int move) {
+        custody = custody.drained(move);
     }
 
     void writeCharter() {

@@ -8,6 +8,8 @@ import java.util.List;
  * @param outcomes one for each entry
  * @param held the leases that this batch granted or changed, in order; for the opening of an epoch, all that are held
  * @param released the admissions that ended in this batch, by expiry too
+ * @param replaced the leases that ended in this batch and still keep their room; for an opening, all that do
+ * @param vacated the IDs of the replaced leases that have given their room up
  */
 public record Applied(
         long epoch,
@@ -15,5 +17,7 @@ public record Applied(
         List<Outcome> outcomes,
         List<Snapshot.HeldLease> held,
         List<Decided> released,
+        List<Snapshot.ReplacedLease> replaced,
+        List<String> vacated,
         LedgerView books,
         PriceNotes notes) {}

@@ -6,6 +6,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ public record Claims(int[] resources, long[] amounts) {
         return claims.build();
     }
 
+    public static Claims of(int resource, long amount) {
+        return amount <= 0 ? NONE : new Claims(new int[] {resource}, new long[] {amount});
+    }
+
     public int size() {
         return resources.length;
     }
@@ -44,6 +49,47 @@ public record Claims(int[] resources, long[] amounts) {
                         .toArray(),
                 LongStream.concat(Arrays.stream(amounts), Arrays.stream(more.amounts))
                         .toArray());
+    }
+
+    /** What is left once the other's amounts are taken off, where anything is. */
+    public Claims less(Claims other) {
+        return other.size() == 0 ? this : map((resource, amount) -> amount - other.amountOf(resource));
+    }
+
+    /** The larger of the two amounts, for each resource that either names. */
+    public Claims max(Claims other) {
+        return map((resource, amount) -> Math.max(amount, other.amountOf(resource)))
+                .plus(other.map((resource, amount) -> amountOf(resource) > 0 ? 0 : amount));
+    }
+
+    /** A new amount for one claim. */
+    @FunctionalInterface
+    public interface Change {
+        long apply(int resource, long amount);
+    }
+
+    /** Those whose new amount is not positive are left out. */
+    public Claims map(Change change) {
+        int[] kept = new int[size()];
+        long[] changed = new long[size()];
+        int count = 0;
+        for (int claim = 0; claim < size(); claim++) {
+            kept[count] = resources[claim];
+            changed[count] = change.apply(resources[claim], amounts[claim]);
+            count += changed[count] > 0 ? 1 : 0;
+        }
+        return new Claims(Arrays.copyOf(kept, count), Arrays.copyOf(changed, count));
+    }
+
+    /** The same amounts, counted under the indexes that resources have now that they have moved. */
+    public Claims afterMoves(Estate estate) {
+        Map<Integer, Long> sums = new TreeMap<>();
+        for (int claim = 0; claim < size(); claim++) {
+            sums.merge(estate.successor(resources[claim]), amounts[claim], Long::sum);
+        }
+        return new Claims(
+                sums.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                sums.values().stream().mapToLong(Long::longValue).toArray());
     }
 
     /** 0 if the resource is not claimed. */

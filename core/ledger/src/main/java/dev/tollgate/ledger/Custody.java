@@ -1,11 +1,16 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Resource;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cell has been given by the configuration, but may not use yet. A stored format, and never changed in place. A
@@ -14,13 +19,37 @@ import java.util.stream.IntStream;
  *
  * @param withheld by resource: all of it until it is settled, and then what may be in use under its former indexes
  * @param inheritedAtMs by resource, the lease time at which it came to this cell
+ * @param closings by move, whoever its heir is. There are none before {@link FeatureLevel#TWO}.
  */
-public record Custody(int settledSites, int settledResources, long[] withheld, long[] inheritedAtMs) {
+public record Custody(
+        int settledSites, int settledResources, long[] withheld, long[] inheritedAtMs, List<Closing> closings) {
     /** More than any capacity, yet safe to add to. */
     public static final long EVERYTHING = 1L << 56;
 
+    /**
+     * What this cell knows of an index that a move has closed.
+     *
+     * @param sinceMs the lease time at which it logged that a fenced cell's leases end in {@code leasesEndInS}
+     */
+    public record Closing(long sinceMs, long leasesEndInS, boolean drained) {}
+
+    public Custody {
+        closings = requireNonNullElse(closings, List.of());
+    }
+
     static Custody founding(Estate estate, int cell) {
-        return allSettled(estate).inheriting(estate, cell, 0, 0);
+        return allSettled(estate).inheriting(estate, cell, 0, 0).closing(estate, 0);
+    }
+
+    /** Null if this cell did not note when it logged the move. */
+    public @Nullable Closing closingOf(int number, Estate estate, int cell) {
+        if (number < closings.size()) {
+            return closings.get(number);
+        }
+        Ownership.Move move = estate.moves().get(number);
+        return estate.resource(move.to()).owner() == cell && move.to() < inheritedAtMs.length
+                ? new Closing(inheritedAtMs[move.to()], move.leasesEndInS(), false)
+                : null;
     }
 
     public long withheld(int resource) {
@@ -38,8 +67,9 @@ public record Custody(int settledSites, int settledResources, long[] withheld, l
                 .filter(index -> after.resource(index).owner() == cell
                         && after.resource(index).kind() != Resource.Kind.QUOTA)
                 .forEach(index -> amounts[index] = EVERYTHING);
-        return new Custody(known.settledSites, known.settledResources, amounts, inheritedAtMs)
-                .inheriting(after, cell, before.resourceCount(), clockMs);
+        return new Custody(known.settledSites, known.settledResources, amounts, inheritedAtMs, closings)
+                .inheriting(after, cell, before.resourceCount(), clockMs)
+                .closing(after, clockMs);
     }
 
     Custody settling(Estate estate, int sites, int resources) {
@@ -48,17 +78,39 @@ public record Custody(int settledSites, int settledResources, long[] withheld, l
                 .filter(index -> !estate.inherited(index))
                 .forEach(index -> amounts[index] = 0);
         return new Custody(
-                Math.max(settledSites, sites), Math.max(settledResources, resources), amounts, inheritedAtMs);
+                Math.max(settledSites, sites), Math.max(settledResources, resources), amounts, inheritedAtMs, closings);
     }
 
     Custody withholdingAtMost(int resource, long amount) {
         long[] lowered = withheld.clone();
         lowered[resource] = Math.min(lowered[resource], amount);
-        return new Custody(settledSites, settledResources, lowered, inheritedAtMs);
+        return new Custody(settledSites, settledResources, lowered, inheritedAtMs, closings);
+    }
+
+    Custody drained(int move) {
+        List<Closing> changed = new ArrayList<>(closings);
+        changed.set(move, new Closing(closings.get(move).sinceMs, closings.get(move).leasesEndInS, true));
+        return new Custody(settledSites, settledResources, withheld, inheritedAtMs, changed);
+    }
+
+    /** Notes the new moves, and counts a wait that the operator has shortened from now. */
+    private Custody closing(Estate estate, long clockMs) {
+        if (!estate.hasLevel(FeatureLevel.TWO)) {
+            return this;
+        }
+        List<Closing> all = new ArrayList<>();
+        for (Ownership.Move move : estate.moves()) {
+            Closing known = all.size() < closings.size() ? closings.get(all.size()) : null;
+            all.add(
+                    known != null && (known.drained || known.leasesEndInS == move.leasesEndInS())
+                            ? known
+                            : new Closing(clockMs, move.leasesEndInS(), false));
+        }
+        return new Custody(settledSites, settledResources, withheld, inheritedAtMs, all);
     }
 
     private static Custody allSettled(Estate estate) {
-        return new Custody(estate.siteCount(), estate.resourceCount(), new long[0], new long[0]);
+        return new Custody(estate.siteCount(), estate.resourceCount(), new long[0], new long[0], List.of());
     }
 
     private Custody inheriting(Estate estate, int cell, int firstNew, long clockMs) {
@@ -74,6 +126,6 @@ public record Custody(int settledSites, int settledResources, long[] withheld, l
                 times[move.to()] = clockMs;
             }
         }
-        return new Custody(settledSites, settledResources, amounts, times);
+        return new Custody(settledSites, settledResources, amounts, times, closings);
     }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Returned.class, name = "returned"),
     @JsonSubTypes.Type(value = Entry.LongestLease.class, name = "longest_lease"),
     @JsonSubTypes.Type(value = Entry.GrantTerm.class, name = "grant_term"),
+    @JsonSubTypes.Type(value = Entry.HoldTerm.class, name = "hold_term"),
     @JsonSubTypes.Type(value = Entry.WriteOff.class, name = "write_off"),
     @JsonSubTypes.Type(value = Entry.WrittenOff.class, name = "written_off"),
     @JsonSubTypes.Type(value = Entry.TermOver.class, name = "term_over"),
@@ -38,16 +39,23 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.WentBack.class, name = "went_back"),
     @JsonSubTypes.Type(value = Entry.Settle.class, name = "settle"),
     @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
+    @JsonSubTypes.Type(value = Entry.Drained.class, name = "drained"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
 public sealed interface Entry {
-    /** By site, {@code guaranteed} gives the millicores that come out of the tenant's guarantees. */
+    /**
+     * An admission, with the leader's choices of where its room comes from.
+     *
+     * @param guaranteed by site, the millicores that come out of the tenant's guarantees
+     * @param carried what it takes over from the query that it replaces, of resources that have moved since
+     */
     record Admit(
             Query query,
             Decision.Admission decision,
-            @Nullable Map<String, Long> guaranteed) implements Entry {
+            @Nullable Map<String, Long> guaranteed,
+            @Nullable Claims carried) implements Entry {
         public Admit(Query query, Decision.Admission decision) {
-            this(query, decision, null);
+            this(query, decision, null, null);
         }
     }
 
@@ -77,11 +85,14 @@ public sealed interface Entry {
     /** Raises a loan's {@code returned} counter: the borrower decides it, and the owner logs what it heard. */
     record Returned(int resource, int borrower, long total) implements Entry {}
 
-    /** Raises the longest lease that may rest on the owner's loans, for a fence to outwait. Terms replace it. */
+    /** Only in logs of the first release: the longest lease that may rest on the owner's loans. */
     record LongestLease(int owner, int borrower, long seconds) implements Entry {}
 
     /** The owner starts the borrower's term anew. */
     record GrantTerm(int borrower, TermRequest request) implements Entry {}
+
+    /** The borrower logs the term that it was granted, for its next leader. */
+    record HoldTerm(int owner, Terms.Held term) implements Entry {}
 
     /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
     record WriteOff(int borrower) implements Entry {}
@@ -113,6 +124,9 @@ public sealed interface Entry {
 
     /** Lowers what an heir keeps back of a resource that has moved to it. */
     record Withhold(int resource, long amount) implements Entry {}
+
+    /** Nothing is in use under the index that this move closed. Moves are numbered as the topology lists them. */
+    record Drained(int move) implements Entry {}
 
     /** What the prices have learned, for the next leader. The ledger only keeps the latest. */
     record Note(double[] figures) implements Entry {}

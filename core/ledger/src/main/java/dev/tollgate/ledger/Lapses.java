@@ -2,11 +2,11 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
-import dev.tollgate.model.Resource;
-import java.util.HashMap;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The ledger's rules for loans that lapse. An owner grants terms, and writes off what is not pinned once one has run
@@ -17,17 +17,16 @@ final class Lapses {
     private final Accounts accounts;
     private final Loans loans;
     private final Leases leases;
+    private final ReplacedLeases replaced;
     private final Consumer<Leases.Held> expire;
-    /** By borrowed quota, what the leases on its standing share hold. */
-    private final Map<Integer, Long> onShare = new HashMap<>();
 
-    Lapses(int cell, Accounts accounts, Leases leases, Consumer<Leases.Held> expire) {
-        this.expire = expire;
+    Lapses(int cell, Accounts accounts, Leases leases, ReplacedLeases replaced, Consumer<Leases.Held> expire) {
         this.cell = cell;
         this.accounts = accounts;
         this.leases = leases;
+        this.replaced = replaced;
+        this.expire = expire;
         loans = accounts.loans();
-        leases.all().stream().filter(held -> held.onShare).forEach(held -> countOnShare(held, 1));
     }
 
     Outcome grant(int borrower, TermRequest request) {
@@ -56,8 +55,7 @@ final class Lapses {
         Map<Integer, Long> pinned = term.pinned(clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
-            // The borrower may have spent all that it has of a budget, and money does not come back.
-            if (!accounts.estate().resource(resource).isBudget()) {
+            if (LoanRule.of(accounts.estate().resource(resource)).lapses()) {
                 accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
             }
         }
@@ -79,23 +77,28 @@ final class Lapses {
     }
 
     Outcome endTerm(int owner, long passedMs) {
-        leases.all().stream()
-                .filter(held -> held.pinnedMs <= passedMs && restsOnTerm(held, owner))
-                .forEach(expire);
+        Predicate<Snapshot.HeldLease> over = lease -> lease.pinnedMs() <= passedMs && restsOnTerm(lease, owner);
+        leases.all().stream().filter(held -> over.test(held.stored())).forEach(expire);
+        replaced.dropIf(over);
         return Accounts.DONE;
     }
 
-    Outcome openShares(long version, List<Integer> quotas) {
-        if (version != accounts.estate().charter().version()) {
-            return new Outcome.Refused("the shares were agreed under another topology");
+    void hold(int owner, Terms.Held term) {
+        loans.setTerms(loans.terms().holding(owner, term));
+    }
+
+    /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */
+    void assumeTerm(int borrower) {
+        if (borrower != cell
+                && accounts.estate().hasLevel(FeatureLevel.TWO)
+                && loans.terms().grantedTo(borrower) == null
+                && Arrays.stream(accounts.estate().ownedBy(cell))
+                        .anyMatch(resource -> loans.outstanding(resource, borrower) > 0)) {
+            // The first release promised whole leases on a loan, with no pin.
+            long beyondUsualS = loans.longestLeaseS(cell, borrower) - Loans.USUAL_LEASE_S;
+            long fromMs = leases.clockMs() + beyondUsualS * 1010;
+            loans.setTerms(loans.terms().granting(borrower, new Terms.Granted(TermRequest.ASSUMED, fromMs, 0, 0)));
         }
-        Map<Integer, Terms.Share> opened = new HashMap<>();
-        for (int quota : quotas) {
-            long share = Terms.standingShare(accounts.estate().resource(quota));
-            opened.put(quota, new Terms.Share(share, Math.max(share, onShare.getOrDefault(quota, 0L))));
-        }
-        loans.setTerms(loans.terms().sharing(opened));
-        return Accounts.DONE;
     }
 
     /** Follows a new topology. */
@@ -105,60 +108,12 @@ final class Lapses {
             // Until now, holders were promised their whole leases.
             leases.all().forEach(held -> leases.pin(held, Long.MAX_VALUE));
         }
-        Map<Integer, Terms.Share> closed = new HashMap<>();
-        loans.terms().shares().forEach((quota, share) -> {
-            if (LedgerView.mayBeLowered(quota, before, after)) {
-                closed.put(quota, new Terms.Share(0, share.claimed()));
-            }
-        });
-        loans.setTerms(loans.terms().sharing(closed));
+        IntStream.range(0, after.cellCount()).forEach(this::assumeTerm);
     }
 
-    /** Rests a lease that is granted or renewed on the standing shares, if its borrowed quotas all fit them. */
-    void restOnShares(Leases.Held held) {
-        if (held.onShare || loans.terms().shares().isEmpty()) {
-            return;
-        }
-        boolean any = false;
-        for (int claim = 0; claim < held.claims.size(); claim++) {
-            int resource = held.claims.resources()[claim];
-            if (isBorrowedQuota(resource)) {
-                any = true;
-                if (onShare.getOrDefault(resource, 0L) + held.claims.amounts()[claim]
-                        > loans.terms().share(resource).open()) {
-                    return;
-                }
-            }
-        }
-        held.onShare = any;
-        countOnShare(held, 1);
-    }
-
-    void released(Leases.Held held) {
-        if (held.onShare) {
-            countOnShare(held, -1);
-        }
-    }
-
-    private boolean restsOnTerm(Leases.Held held, int owner) {
-        for (int resource : held.claims.resources()) {
-            if (accounts.estate().resource(resource).owner() == owner && !(held.onShare && isBorrowedQuota(resource))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private void countOnShare(Leases.Held held, int sign) {
-        for (int claim = 0; claim < held.claims.size(); claim++) {
-            if (isBorrowedQuota(held.claims.resources()[claim])) {
-                onShare.merge(held.claims.resources()[claim], sign * held.claims.amounts()[claim], Long::sum);
-            }
-        }
-    }
-
-    private boolean isBorrowedQuota(int index) {
-        Resource resource = accounts.estate().resource(index);
-        return resource.isTenantQuota() && resource.owner() != cell;
+    private boolean restsOnTerm(Snapshot.HeldLease lease, int owner) {
+        return Arrays.stream(lease.claims().resources())
+                .mapToObj(accounts.estate()::resource)
+                .anyMatch(resource -> resource.owner() == owner && !(lease.onShare() && resource.isTenantQuota()));
     }
 }

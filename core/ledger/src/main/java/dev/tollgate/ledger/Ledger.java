@@ -1,19 +1,21 @@
 package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +36,16 @@ public final class Ledger {
     private final EventWriter events;
     private final Accounts accounts;
     private final Leases leases;
+    private final StandingShares shares;
+    private final ReplacedLeases replaced;
     private final Lapses lapses;
     private final Spending spending;
     private long epoch;
     private long batchSeq;
+
     private List<Decided> released = new ArrayList<>();
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
+    private List<Snapshot.ReplacedLease> newlyReplaced = new ArrayList<>();
     private LogProgress progress;
     private long timeMs;
     private double[] note = {};
@@ -52,7 +58,10 @@ public final class Ledger {
         accounts = new Accounts(snapshot, events);
         spending = new Spending(snapshot.spent(), accounts);
         leases = new Leases(snapshot);
-        lapses = new Lapses(snapshot.cell(), accounts, leases, held -> release(held, Lease.State.EXPIRED, null));
+        shares = new StandingShares(snapshot, accounts);
+        replaced = new ReplacedLeases(snapshot, accounts, shares, leases);
+        lapses = new Lapses(
+                snapshot.cell(), accounts, leases, replaced, held -> release(held, Lease.State.EXPIRED, null));
         epoch = snapshot.epoch();
         batchSeq = snapshot.batchSeq();
         progress = snapshot.progress();
@@ -60,10 +69,33 @@ public final class Ledger {
 
     /** Null if the batch is out of turn. It then changes nothing, and nor will any later one of its epoch. */
     public @Nullable Applied apply(Batch batch) {
+        if (!begin(batch)) {
+            return null;
+        }
+        released = new ArrayList<>();
+        changed = new ArrayList<>(batch.seq() == 0 ? leases.stored() : List.of());
+        newlyReplaced = new ArrayList<>(batch.seq() == 0 ? replaced.stored() : List.of());
+        List<Outcome> outcomes = new ArrayList<>(batch.entries().size());
+        for (Entry entry : batch.entries()) {
+            outcomes.add(apply(entry));
+        }
+        return new Applied(
+                epoch,
+                batchSeq,
+                outcomes,
+                changed,
+                released,
+                newlyReplaced,
+                replaced.takeDropped(),
+                books(),
+                new PriceNotes(note, timeMs - notedAtMs));
+    }
+
+    private boolean begin(Batch batch) {
         boolean inTurn =
                 batch.seq() == 0 ? batch.epoch() > epoch : batch.epoch() == epoch && batch.seq() == batchSeq + 1;
         if (!inTurn) {
-            return null;
+            return false;
         }
         epoch = batch.epoch();
         batchSeq = batch.seq();
@@ -73,19 +105,13 @@ public final class Ledger {
         if (events.tally().events() == 0) {
             accounts.writeCharter();
         }
+        accounts.moveTo(timeMs);
         spending.moveTo(timeMs);
-        released = new ArrayList<>();
-        changed = new ArrayList<>(batch.seq() == 0 ? leases.stored() : List.of());
-        List<Outcome> outcomes = new ArrayList<>(batch.entries().size());
-        for (Entry entry : batch.entries()) {
-            outcomes.add(apply(entry));
-        }
-        return new Applied(
-                epoch, batchSeq, outcomes, changed, released, books(), new PriceNotes(note, timeMs - notedAtMs));
+        return true;
     }
 
     public LedgerView books() {
-        return accounts.books(leases.clockMs(), leases.size(), progress);
+        return accounts.books(leases.clockMs(), leases.size(), replaced.size(), progress);
     }
 
     /** Later batches do not change it. */
@@ -100,16 +126,18 @@ public final class Ledger {
                 view.clockMs(),
                 view.loans().counters(),
                 accounts.capacityInForce(),
-                view.fencedAtMs(),
+                view.fences().atMs(),
                 leases.stored(),
                 progress,
                 view.custody(),
-                spending.stored());
+                spending.stored(),
+                view.fences().dateMs(),
+                replaced.stored());
     }
 
     private Outcome apply(Entry entry) {
         if (entry instanceof Entry.Admit admit) {
-            return admit(admit.query(), admit.decision(), admit.guaranteed());
+            return admit(admit);
         } else if (entry instanceof Entry.Reject reject) {
             return reject(reject.query(), reject.decision());
         } else if (entry instanceof Entry.Read read) {
@@ -117,19 +145,24 @@ public final class Ledger {
         } else if (entry instanceof Entry.Renew renew) {
             return renew(renew.id());
         } else if (entry instanceof Entry.Complete complete) {
+            replaced.heardOf(complete.id());
             return end(complete.id(), Lease.State.COMPLETED, complete.actual());
         } else if (entry instanceof Entry.Cancel cancel) {
             return cancel(cancel.id());
         } else if (entry instanceof Entry.Tick tick) {
             return tick(tick.elapsedMs());
         } else if (entry instanceof Entry.Lent lent) {
-            return accounts.raiseLent(lent.resource(), lent.borrower(), lent.total());
+            Outcome outcome = accounts.raiseLent(lent.resource(), lent.borrower(), lent.total());
+            lapses.assumeTerm(lent.borrower());
+            return outcome;
         } else if (entry instanceof Entry.Returned returned) {
             return accounts.raiseReturned(returned.resource(), returned.borrower(), returned.total(), leases.clockMs());
         } else if (entry instanceof Entry.LongestLease longest) {
             return accounts.raiseLongestLease(longest.owner(), longest.borrower(), longest.seconds());
         } else if (entry instanceof Entry.GrantTerm grant) {
             return lapses.grant(grant.borrower(), grant.request());
+        } else if (entry instanceof Entry.HoldTerm hold) {
+            lapses.hold(hold.owner(), hold.term());
         } else if (entry instanceof Entry.WriteOff writeOff) {
             return lapses.writeOff(writeOff.borrower());
         } else if (entry instanceof Entry.WrittenOff heard) {
@@ -139,11 +172,12 @@ public final class Ledger {
         } else if (entry instanceof Entry.Pin pin) {
             return pin(pin.id(), pin.untilMs());
         } else if (entry instanceof Entry.OpenShares open) {
-            return lapses.openShares(open.version(), open.quotas());
+            return shares.open(open.version(), open.quotas());
         } else if (entry instanceof Entry.Amend amend) {
             Estate before = accounts.estate();
             Outcome outcome = accounts.amend(amend.charter(), leases.clockMs());
             lapses.amended(before);
+            shares.amended(before);
             return outcome;
         } else if (entry instanceof Entry.Fence fence) {
             return accounts.fence(fence.cell(), leases.clockMs());
@@ -151,6 +185,8 @@ public final class Ledger {
             accounts.settle(settled.sites(), settled.resources());
         } else if (entry instanceof Entry.Withhold withhold) {
             accounts.withhold(withhold.resource(), withhold.amount());
+        } else if (entry instanceof Entry.Drained drained) {
+            accounts.drained(drained.move());
         } else if (entry instanceof Entry.Seen seen) {
             progress = progress.having(seen.marks());
         } else if (entry instanceof Entry.WentBack) {
@@ -164,7 +200,9 @@ public final class Ledger {
         return Accounts.DONE;
     }
 
-    private Outcome admit(Query query, Decision.Admission admission, @Nullable Map<String, Long> guaranteed) {
+    private Outcome admit(Entry.Admit admit) {
+        Query query = admit.query();
+        Decision.Admission admission = admit.decision();
         if (read(query.id()) instanceof Outcome.Found earlier) {
             return earlier;
         }
@@ -177,28 +215,52 @@ public final class Ledger {
         if (!tenant.allowsLease(query) || !tenant.allowsBill(admission.placement())) {
             return new Outcome.Refused("it is above one of its tenant's caps");
         }
-        claims = claims.plus(TenantClaims.ofPools(accounts.estate(), tenant, admission.placement(), guaranteed));
+        claims =
+                claims.plus(TenantClaims.ofPools(accounts.estate(), tenant, admission.placement(), admit.guaranteed()));
         Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, admission.placement());
-        Leases.Held replaced = query.replaces() == null ? null : replaceable(query.replaces(), query.tenant());
-        if (query.replaces() != null && replaced == null) {
+        Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query.tenant());
+        if (query.replaces() != null && old == null) {
             return new Outcome.Refused("the query that it replaces is not held by its tenant");
         }
-        String obstacle =
-                accounts.obstacle(claims.plus(bill), replaced == null ? Claims.NONE : replaced.claims, query.leaseS());
+        Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
+        Claims carried = requireNonNullElse(admit.carried(), Claims.NONE);
+        if (carried.size() > 0) {
+            Claims moved = carried.afterMoves(accounts.estate());
+            if (Arrays.stream(carried.resources()).anyMatch(accounts.estate()::isOpen)
+                    || carried.less(takenOver).size() > 0
+                    || moved.less(claims).size() > 0) {
+                return new Outcome.Refused("it carries over what has not moved, was not held, or is not needed");
+            }
+            claims = claims.less(moved);
+        }
+        String obstacle = accounts.obstacle(claims.plus(bill), takenOver);
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
-        if (replaced != null) {
-            release(replaced, Lease.State.COMPLETED, null);
-        }
-        accounts.reserve(claims);
+        claims = claims.plus(carried);
+        takeOver(old, query.id(), claims);
         spending.add(bill, timeMs);
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
         held.decided = new Decided(query, admission, null);
-        lapses.restOnShares(held);
+        replaced.tryToRestOnShares(held);
         events.write((seq, time) -> new Event.Admit(seq, time, query.id(), query, admission));
         changed.add(held.stored());
         return found(held, true);
+    }
+
+    /** Reserves the claims, in place of those of the lease that is replaced, if any is. */
+    private void takeOver(Leases.@Nullable Held old, String successor, Claims claims) {
+        if (old != null && accounts.estate().hasLevel(FeatureLevel.TWO)) {
+            accounts.reserve(claims);
+            replaced.add(old.stored(), successor, claims);
+            newlyReplaced.add(new Snapshot.ReplacedLease(old.stored(), successor));
+            release(old, Lease.State.COMPLETED, null);
+            return;
+        }
+        if (old != null) {
+            release(old, Lease.State.COMPLETED, null);
+        }
+        accounts.reserve(claims);
     }
 
     private Leases.@Nullable Held replaceable(String id, String tenant) {
@@ -224,10 +286,11 @@ public final class Ledger {
     }
 
     private Outcome renew(String id) {
+        replaced.heardOf(id);
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
-            lapses.restOnShares(held);
+            shares.tryToRest(held, Claims.NONE);
             changed.add(held.stored());
         }
         return read(id);
@@ -243,6 +306,7 @@ public final class Ledger {
     }
 
     private Outcome end(String id, Lease.State cause, @Nullable Actual actual) {
+        replaced.givenUp(id);
         Leases.Held held = live(id);
         return held == null ? read(id) : found(release(held, cause, actual));
     }
@@ -257,6 +321,7 @@ public final class Ledger {
 
     private Outcome tick(long elapsedMs) {
         leases.tick(elapsedMs);
+        replaced.dropOverdue(leases.clockMs());
         for (int expired = 0; expired < MAX_EXPIRIES_PER_TICK; expired++) {
             Leases.Held overdue = leases.firstOverdue();
             if (overdue == null) {
@@ -280,7 +345,8 @@ public final class Ledger {
     private Decided release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
         Decided admitted = decided(held);
         leases.remove(held);
-        lapses.released(held);
+        shares.released(held);
+        replaced.ended(held.id);
         events.write((seq, time) -> new Event.Release(seq, time, held.id, cause, actual));
         accounts.release(held.claims);
         Decided ended = new Decided(admitted.query(), admitted.decision(), cause);

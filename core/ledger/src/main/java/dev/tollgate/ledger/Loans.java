@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
  * is cheap.
  */
 public final class Loans {
-    /** A holder may be promised this much on a standing share, or on any loan before loans have terms. */
+    /** A holder may be promised this much on a standing share. A longer lease may need a pin. */
     public static final long USUAL_LEASE_S = 60;
 
-    /** The stored form: the counters by resource and borrower, and the longest leases by owner and borrower. */
+    /** The stored form: the counters by resource and borrower, and the first release's longest leases. */
     public record Counters(
             long[][] lent,
             long[][] returned,
@@ -38,12 +38,12 @@ public final class Loans {
         terms = requireNonNullElse(counters.terms(), Terms.NONE);
     }
 
-    public Loans copy() {
+    Loans copy() {
         return new Loans(counters());
     }
 
     /** Makes room for the resources and cells that a later version of the estate adds. */
-    public void grow(Estate estate) {
+    void grow(Estate estate) {
         lent = grown(lent, estate.resourceCount(), estate.cellCount());
         returned = grown(returned, estate.resourceCount(), estate.cellCount());
         longestLeaseS = grown(longestLeaseS, estate.cellCount(), estate.cellCount());
@@ -77,19 +77,27 @@ public final class Loans {
         return total;
     }
 
-    public long longestLeaseS(int owner, int borrower) {
+    long longestLeaseS(int owner, int borrower) {
         return Math.max(USUAL_LEASE_S, longestLeaseS[owner][borrower]);
     }
 
-    public void setLent(int resource, int borrower, long total) {
+    /** Whether nothing can still run on what a fenced cell borrowed, its standing shares included. */
+    boolean leasesRanOut(int owner, int borrower, Fences fences, long clockMs) {
+        Terms.Granted term = terms.grantedTo(borrower);
+        return fences.has(borrower)
+                && clockMs >= Fences.runOutAtMs(fences.atMs()[borrower], longestLeaseS(owner, borrower))
+                && (term == null || term.over(clockMs));
+    }
+
+    void setLent(int resource, int borrower, long total) {
         set(lent, resource, borrower, total);
     }
 
-    public void setReturned(int resource, int borrower, long total) {
+    void setReturned(int resource, int borrower, long total) {
         set(returned, resource, borrower, total);
     }
 
-    public void setLongestLeaseS(int owner, int borrower, long seconds) {
+    void setLongestLeaseS(int owner, int borrower, long seconds) {
         set(longestLeaseS, owner, borrower, seconds);
     }
 

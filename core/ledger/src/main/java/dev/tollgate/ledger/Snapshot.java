@@ -1,10 +1,10 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  * All of a ledger but its history. It is a stored format.
  *
  * @param capacityInForce by resource; only the cell's own are kept up
+ * @param fencedAtMs with {@code fencedOnMs}, the {@link Fences}
  * @param leases in the order in which they would expire
  */
 public record Snapshot(
@@ -27,9 +28,13 @@ public record Snapshot(
         List<HeldLease> leases,
         LogProgress progress,
         Custody custody,
-        List<Spending.Spent> spent) {
-    /** The first release stored none of the last three. */
+        List<Spending.Spent> spent,
+        long[] fencedOnMs,
+        List<ReplacedLease> replaced) {
+    /** The first release stored none of the last five, and the second neither of the last two. */
     public Snapshot {
+        fencedOnMs = requireNonNullElse(fencedOnMs, new long[0]);
+        replaced = requireNonNullElse(replaced, List.of());
         progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
         spent = requireNonNullElseGet(spent, List::of);
         custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
@@ -43,6 +48,13 @@ public record Snapshot(
      */
     public record HeldLease(String id, Claims claims, long lengthMs, long deadlineMs, long pinnedMs, boolean onShare) {}
 
+    /**
+     * A lease that has ended, but whose holder may not have heard of its replacement.
+     *
+     * @param successor the latest in its line of replacements
+     */
+    public record ReplacedLease(HeldLease lease, String successor) {}
+
     /** That of the latest event. */
     public long lastSeq() {
         return tally.events();
@@ -51,8 +63,7 @@ public record Snapshot(
     /** The ledger of a cell that has applied nothing. */
     public static Snapshot founding(ClusterConfig config, int cell) {
         Estate estate = new Estate(config);
-        long[] fencedAtMs = new long[estate.cellCount()];
-        Arrays.fill(fencedAtMs, LedgerView.NOT_FENCED);
+        Fences fences = Fences.none(estate.cellCount());
         Custody custody = Custody.founding(estate, cell);
         long[] capacities = IntStream.range(0, estate.resourceCount())
                 .mapToLong(index ->
@@ -67,10 +78,12 @@ public record Snapshot(
                 0,
                 new Loans(estate).counters(),
                 capacities,
-                fencedAtMs,
+                fences.atMs(),
                 List.of(),
                 LogProgress.from(-1, 0),
                 custody,
+                List.of(),
+                fences.dateMs(),
                 List.of());
     }
 }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  */
 public final class Spending {
     /** The last period's bills stay reserved this far into the next, for cells whose clocks are behind. */
-    private static final long CLOCK_ERROR_MS = 60_000;
+    static final long CLOCK_ERROR_MS = 60_000;
 
     /**
      * One budget's bills. It is a stored format.
@@ -25,11 +25,16 @@ public final class Spending {
     private final Accounts accounts;
     private final Map<Integer, Spent> byResource = new TreeMap<>();
 
+    /** The days of the last batch, and of a minute before it. Nothing changes until one of them does. */
+    private long day = Long.MIN_VALUE;
+
+    private long dayJustBefore;
+
     Spending(List<Spent> stored, Accounts accounts) {
         this.accounts = accounts;
         for (Spent spent : stored) {
             byResource.put(spent.resource, spent);
-            accounts.reserve(claim(spent.resource, spent.amount + spent.earlier));
+            accounts.reserve(Claims.of(spent.resource, spent.amount + spent.earlier));
         }
     }
 
@@ -49,7 +54,11 @@ public final class Spending {
     }
 
     void moveTo(long timeMs) {
-        if (!byResource.isEmpty()) {
+        long today = BillingPeriod.DAY.at(timeMs);
+        long justBefore = BillingPeriod.DAY.at(timeMs - CLOCK_ERROR_MS);
+        if (today != day || justBefore != dayJustBefore) {
+            day = today;
+            dayJustBefore = justBefore;
             byResource.replaceAll((resource, spent) -> movedTo(spent, timeMs));
             byResource.values().removeIf(spent -> spent.amount + spent.earlier == 0);
         }
@@ -65,16 +74,12 @@ public final class Spending {
         if (moved.earlier == 0 || period.at(timeMs - CLOCK_ERROR_MS) < moved.period) {
             return moved;
         }
-        accounts.release(claim(moved.resource, moved.earlier));
+        accounts.release(Claims.of(moved.resource, moved.earlier));
         return new Spent(moved.resource, moved.period, moved.amount, 0);
     }
 
     private BillingPeriod periodOf(int resource) {
         return requireNonNull(
                 BillingPeriod.of(accounts.estate().resource(resource).name()));
-    }
-
-    private static Claims claim(int resource, long amount) {
-        return new Claims(new int[] {resource}, new long[] {amount});
     }
 }

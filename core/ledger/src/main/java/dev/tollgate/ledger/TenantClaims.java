@@ -52,6 +52,6 @@ public final class TenantClaims {
     }
 
     private static Claims claim(Estate estate, String resource, long amount) {
-        return amount <= 0 ? Claims.NONE : new Claims(new int[] {estate.resourceIndex(resource)}, new long[] {amount});
+        return Claims.of(estate.resourceIndex(resource), amount);
     }
 }

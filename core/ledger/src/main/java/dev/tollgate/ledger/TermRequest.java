@@ -15,8 +15,16 @@ public record TermRequest(long leader, long stamp, long lapses, long version, lo
     /** The end of a quota's standing share. */
     public static final long FOR_EVER = Long.MAX_VALUE;
 
+    /** Stands in for a request that never came. Any real one follows it, and its write-off ends every lease. */
+    static final TermRequest ASSUMED = new TermRequest(-1, 0, 0, 0, 1L << 60, List.of());
+
     /** So much of a resource stays out until that time of the borrower's lease clock. */
     public record Pin(int resource, long amount, long untilMs) {}
+
+    /** Enough to name it, and to count its term. */
+    public TermRequest withoutPins() {
+        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of());
+    }
 
     public boolean follows(TermRequest other) {
         return leader > other.leader || (leader == other.leader && stamp > other.stamp);

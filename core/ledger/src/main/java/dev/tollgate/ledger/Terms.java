@@ -1,8 +1,9 @@
 package dev.tollgate.ledger;
 
-import dev.tollgate.model.Estate;
-import dev.tollgate.model.Resource;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -10,15 +11,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * For how long the loans to and from one cell are safe from lapsing. A stored format, and never changed in place.
  *
- * @param granted by borrower. The loans of one that has never asked do not lapse: it may run the first release.
+ * @param granted by borrower
  * @param lapsesHeard by owner, how many of its write-offs this cell has logged
- * @param shares by borrowed quota
+ * @param shares by borrowed quota or budget
+ * @param held by owner
  */
-public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHeard, Map<Integer, Share> shares) {
+public record Terms(
+        Map<Integer, Granted> granted,
+        Map<Integer, Long> lapsesHeard,
+        Map<Integer, Share> shares,
+        Map<Integer, Held> held) {
     /** Outlasts any election or restart of the owner, and still gives the room back within two minutes. */
     public static final long TERM_MS = 90_000;
 
-    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of());
+    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of());
 
     /** The owner's clock may run this much faster than the borrower's. */
     private static final double CLOCK_RATE_ERROR = 0.01;
@@ -46,7 +52,12 @@ public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHear
 
         /** Lease time until the term runs out, or 0. */
         public long remainingMs(long clockMs) {
-            return Math.max(0, request.clockMs() + TERM_MS - surelyPassedMs(clockMs));
+            return untilPassedMs(request.clockMs() + TERM_MS, clockMs);
+        }
+
+        /** Lease time until that time of the borrower's clock has surely passed, or 0. */
+        public long untilPassedMs(long borrowersMs, long clockMs) {
+            return (long) (Math.max(0, borrowersMs - surelyPassedMs(clockMs)) * (1 + CLOCK_RATE_ERROR));
         }
 
         /** By resource, what must stay out once the term has run out. */
@@ -85,9 +96,15 @@ public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHear
         static final Share NONE = new Share(0, 0);
     }
 
-    /** Half, so that the loss of any one cell leaves the other half. */
-    public static long standingShare(Resource resource) {
-        return resource.isTenantQuota() && resource.capacity() != Estate.UNLIMITED ? resource.capacity() / 2 : 0;
+    /**
+     * The borrower's record of its latest term, from which its next leader can tell how much is left.
+     *
+     * @param askedAfter what agents' clocks had shown before the request was sent
+     */
+    public record Held(TermRequest request, List<ClockReading> askedAfter) {}
+
+    public Terms {
+        held = requireNonNullElse(held, Map.of());
     }
 
     public @Nullable Granted grantedTo(int borrower) {
@@ -108,15 +125,19 @@ public record Terms(Map<Integer, Granted> granted, Map<Integer, Long> lapsesHear
     }
 
     Terms granting(int borrower, Granted term) {
-        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares);
+        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held);
     }
 
     Terms hearing(int owner, long lapses) {
-        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares);
+        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held);
     }
 
     Terms sharing(Map<Integer, Share> changed) {
-        return new Terms(granted, lapsesHeard, with(shares, changed));
+        return new Terms(granted, lapsesHeard, with(shares, changed), held);
+    }
+
+    Terms holding(int owner, Held term) {
+        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)));
     }
 
     private static <V> Map<Integer, V> with(Map<Integer, V> map, Map<Integer, V> changes) {

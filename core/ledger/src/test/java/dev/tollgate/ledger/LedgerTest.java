@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Link;
@@ -104,6 +105,7 @@ class LedgerTest {
         assertThat(record(new Entry.Renew("a")).mayRun()).isTrue();
         tick(4);
         assertThat(record(new Entry.Read("a")).lease()).isEqualTo(new Lease(Lease.State.HELD, 0));
+        assertThat(record(new Entry.Read("a")).mayRun()).isFalse();
         tick(1);
         assertThat(events(Event.Release.class)).extracting(Event.Release::cause).containsExactly(Lease.State.EXPIRED);
     }
@@ -112,7 +114,7 @@ class LedgerTest {
     void aLongLeaseAllowsForAFastLeader() {
         double promisedS = record(admit("a", "fra", 1, 1000)).lease().remainingS();
         tick((int) Math.ceil(promisedS * 1.003 * 1000 / Ledger.MAX_TICK_MS));
-        assertThat(record(new Entry.Read("a")).mayRun()).isTrue();
+        assertThat(record(new Entry.Read("a")).held()).isTrue();
     }
 
     @Test
@@ -144,13 +146,9 @@ class LedgerTest {
     }
 
     @Test
-    void aBorrowerStaysWithinItsLoanAndItsLongestLease() {
-        ledger = new Ledger(Snapshot.founding(CHARTER.foundedAt(0), EU), new MemoryHistory());
-        ledger.apply(Batch.opening(1, 0));
+    void aBorrowerStaysWithinItsLoan() {
         apply(new Entry.Lent(IAD, EU, 3000));
         assertThat(apply(admit("big", "iad", 4, 30))).isInstanceOf(Outcome.Refused.class);
-        assertThat(apply(admit("long", "iad", 2, 600))).isInstanceOf(Outcome.Refused.class);
-        apply(new Entry.LongestLease(NA, EU, 600));
         assertThat(record(admit("long", "iad", 2, 600)).mayRun()).isTrue();
         assertThat(apply(new Entry.Returned(IAD, EU, 1001))).isInstanceOf(Outcome.Refused.class);
     }
@@ -169,6 +167,8 @@ class LedgerTest {
 
     @Test
     void aFencedCellsLoanComesBackOnlyAfterItsLongestLease() {
+        ledger = new Ledger(Snapshot.founding(CHARTER.foundedAt(FeatureLevel.ONE), EU), new MemoryHistory());
+        ledger.apply(Batch.opening(1, 0));
         apply(new Entry.Lent(FRA, NA, 6000));
         apply(new Entry.LongestLease(EU, NA, 100));
         apply(new Entry.Fence(NA));

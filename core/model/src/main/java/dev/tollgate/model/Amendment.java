@@ -69,7 +69,6 @@ public final class Amendment {
 
     /** Returns the base itself if the cell owns all that already. */
     public ClusterConfig assign(String name, Assignment assignment) {
-        requireLevelOne("Cells, sites and quotas cannot move");
         takeUp(requireNonNullElse(assignment.topology(), topology));
         int heir = findOrAdd(name, assignment);
         assignment.sites().forEach(site -> giveSite(site, heir));
@@ -77,8 +76,10 @@ public final class Amendment {
         assignment.tenants().forEach(tenant -> giveQuotas(tenant, heir));
         listNewResources();
         closeWhatMoved(heir, requireNonNullElse(assignment.leasesEndInS(), (int) Query.MAX_LEASE_S));
-        boolean same =
-                cells.equals(base.cells()) && topology.equals(base.topology()) && resources.equals(base.resources());
+        boolean same = cells.equals(base.cells())
+                && topology.equals(base.topology())
+                && resources.equals(base.resources())
+                && moves.equals(base.owners().moves());
         return same ? base : build(base.featureLevel());
     }
 
@@ -175,38 +176,37 @@ public final class Amendment {
         if (index < base.resources().size()) {
             throw new InvalidInputException("tenants", problem + ". Move it first, with 'tollgate cell move'.");
         }
-        requireLevelOne(problem + ", and cannot go to another");
         quotaOwners.put(quota, standing.get(index % standing.size()));
     }
 
-    /** What waits out a fenced cell by default moves once more if a shorter wait is given, so that this counts from now. */
     private void closeWhatMoved(int heir, long leasesEndInS) {
         Estate before = new Estate(base);
         Estate after = new Estate(build(base.featureLevel()));
-        // The operator's word is about the cells that this change takes from, whoever has inherited from them before.
-        Set<Integer> takenFrom = IntStream.range(0, before.resourceCount())
+        List<Integer> moving = IntStream.range(0, before.resourceCount())
                 .filter(index ->
                         before.resource(index).owner() != after.resource(index).owner())
-                .mapToObj(index -> before.resource(index).owner())
-                .collect(Collectors.toSet());
-        Set<Integer> hurried = moves.stream()
-                .filter(move -> fenced(move.formerOwner()) && move.leasesEndInS() == Query.MAX_LEASE_S)
-                .filter(move -> leasesEndInS < move.leasesEndInS() && before.isOpen(move.to()))
-                .filter(move -> before.resource(move.to()).owner() == heir || takenFrom.contains(move.formerOwner()))
-                .map(Ownership.Move::to)
-                .collect(Collectors.toSet());
-        for (int index = 0; index < before.resourceCount(); index++) {
-            Resource old = before.resource(index);
-            if (old.owner() != after.resource(index).owner() || hurried.contains(index)) {
-                moves.add(new Ownership.Move(index, resources.size(), old.owner(), base.version(), leasesEndInS));
-                resources.add(old.name());
-            }
+                .boxed()
+                .toList();
+        // The operator's word is also about earlier moves to this heir, or from the cells that this change takes from.
+        Set<Integer> takenFrom =
+                moving.stream().map(index -> before.resource(index).owner()).collect(Collectors.toSet());
+        moves.replaceAll(move -> fenced(move.formerOwner())
+                        && leasesEndInS < move.leasesEndInS()
+                        && (after.resource(after.successor(move.from())).owner() == heir
+                                || takenFrom.contains(move.formerOwner()))
+                ? move.withLeasesEndInS(leasesEndInS)
+                : move);
+        if (base.featureLevel() < FeatureLevel.TWO
+                && !moves.equals(base.owners().moves())) {
+            throw new InvalidInputException(
+                    "leases_end_in_s",
+                    "cannot shorten an earlier move's wait until every replica and agent runs this release.");
         }
-    }
+        for (int index : moving) {
+            Resource old = before.resource(index);
 
-    private void requireLevelOne(String what) {
-        if (base.featureLevel() < FeatureLevel.ONE) {
-            throw new InvalidInputException("", what + " until every replica and agent runs this release.");
+            moves.add(new Ownership.Move(index, resources.size(), old.owner(), base.version(), leasesEndInS));
+            resources.add(old.name());
         }
     }
 

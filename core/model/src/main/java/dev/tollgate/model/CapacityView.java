@@ -68,7 +68,11 @@ public record CapacityView(
         }
     }
 
-    /** The counts are 0 for a cell that is not reachable. Decisions are counted since its founding. */
+    /**
+     * The counts are 0 for a cell that is not reachable. Decisions are counted since its founding.
+     *
+     * @param waiting the queries that wait for room, without those that are just being decided
+     */
     public record CellView(
             String name,
             long seq,
@@ -98,6 +102,39 @@ public record CapacityView(
         }
     }
 
-    /** What the owner counts as out on loan or, if it does not answer, what the borrower counts as held. */
-    public record LoanView(String resource, String owner, String borrower, long amount) {}
+    /**
+     * What the owner counts as out on loan or, if it does not answer, what the borrower may still use.
+     *
+     * @param figures {@link Figures#FRESH} if this is the owner's word
+     * @param ageS since the borrower last heard the owner, if the figures are {@link Figures#OLD}
+     * @param lapsed the term has run out, and {@code amount} is only what outlasts it
+     * @param returns set while the owner does not hear the borrower
+     */
+    public record LoanView(
+            String resource,
+            String owner,
+            String borrower,
+            long amount,
+            Figures figures,
+            @Nullable Double ageS,
+            boolean lapsed,
+            @Nullable Returns returns) {
+        public LoanView {
+            figures = requireNonNullElse(figures, Figures.FRESH); // An earlier release sends none.
+        }
+
+        public static LoanView fromOwner(
+                String resource, String owner, String borrower, long amount, @Nullable Returns returns) {
+            return new LoanView(resource, owner, borrower, amount, Figures.FRESH, null, false, returns);
+        }
+    }
+
+    /**
+     * When the owner has a stranded loan back. The rest of it stays out until the borrower returns or is fenced,
+     * and a budget after a fence until its period is over.
+     *
+     * @param lapsing what returns when the term runs out
+     * @param leased what leases hold for longer. It returns as they end, the last in {@code leasedForS}.
+     */
+    public record Returns(long lapsing, double lapsesInS, long leased, double leasedForS) {}
 }

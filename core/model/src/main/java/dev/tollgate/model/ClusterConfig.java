@@ -22,11 +22,6 @@ public record ClusterConfig(
         @Nullable Ownership ownership) {
     public ClusterConfig {
         FeatureLevel.requireKnown(featureLevel);
-        if (featureLevel < FeatureLevel.ONE && topology.tenants().stream().anyMatch(TenantLimit::needsLevelOne)) {
-            throw new InvalidInputException(
-                    "tenants",
-                    "has a setting that older nodes would ignore. Finish the upgrade, or use only max_cores, max_gbps and max_value.");
-        }
         cells = List.copyOf(cells);
         resources = List.copyOf(resources);
     }

@@ -232,9 +232,7 @@ public final class Estate {
     }
 
     private boolean isCell(String number) {
-        return hasLevel(FeatureLevel.ONE)
-                && CELL_NUMBER.matcher(number).matches()
-                && Integer.parseInt(number) < cellCount();
+        return CELL_NUMBER.matcher(number).matches() && Integer.parseInt(number) < cellCount();
     }
 
     private int knownCell(String number) {

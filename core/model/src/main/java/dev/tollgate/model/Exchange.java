@@ -1,6 +1,8 @@
 package dev.tollgate.model;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentUs no later than the request left, in microseconds of the client's clock, which never jumps
  * @param answeredUs no earlier than the reply came, or when the client stopped waiting for it
  * @param status the HTTP status, or {@link #NO_REPLY}
+ * @param mayRun as the client took it from the reply
  */
 public record Exchange(
         Op op,
@@ -19,7 +22,8 @@ public record Exchange(
         long sentUs,
         long answeredUs,
         int status,
-        @Nullable QueryRecord record) {
+        @Nullable QueryRecord record,
+        boolean mayRun) {
     public static final int NO_REPLY = 0;
 
     public Exchange {
@@ -31,6 +35,50 @@ public record Exchange(
         if (answeredUs < sentUs) {
             throw new InvalidInputException("answered_us", "is before sent_us. Use a clock that never goes back.");
         }
+    }
+
+    public Exchange(
+            Op op,
+            String id,
+            @Nullable Query query,
+            String node,
+            long sentUs,
+            long answeredUs,
+            int status,
+            @Nullable QueryRecord record) {
+        this(op, id, query, node, sentUs, answeredUs, status, record, record != null && record.mayRun());
+    }
+
+    /** A line of a client's record, which has the reply as it came. */
+    record Line(
+            Op op,
+            String id,
+            @Nullable Query query,
+            String node,
+            long sentUs,
+            long answeredUs,
+            int status,
+            QueryRecord.@Nullable Flat record) {}
+
+    @JsonValue
+    Line line() {
+        return new Line(
+                op, id, query, node, sentUs, answeredUs, status, record == null ? null : record.flatten(mayRun));
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Exchange from(Line line) {
+        QueryRecord.Flat reply = line.record;
+        return new Exchange(
+                line.op,
+                line.id,
+                line.query,
+                line.node,
+                line.sentUs,
+                line.answeredUs,
+                line.status,
+                reply == null ? null : QueryRecord.from(reply),
+                reply != null && Boolean.TRUE.equals(reply.mayRun()));
     }
 
     /** What was asked. */

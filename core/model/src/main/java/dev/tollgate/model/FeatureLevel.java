@@ -5,14 +5,20 @@ package dev.tollgate.model;
  * ClusterConfig}, and rises only once every replica and agent has reported that it can run the next.
  */
 public final class FeatureLevel {
-    /** The first release, whose nodes report no level. */
+    /** The first release's stored data. Nothing is decided at this level, and it is left as soon as every cell runs. */
     public static final int ZERO = 0;
 
-    /** What the second release added. docs/upgrades.md lists it. */
+    /** The second release's. */
     public static final int ONE = 1;
 
+    /** What the third release added. docs/upgrades.md lists it. */
+    public static final int TWO = 2;
+
+    /** The lowest that this build can run, which is the last release's. */
+    public static final int OLDEST = ONE;
+
     /** The highest that this build can run, and the one at which it founds a cluster. */
-    public static final int LATEST = ONE;
+    public static final int LATEST = TWO;
 
     private FeatureLevel() {}
 

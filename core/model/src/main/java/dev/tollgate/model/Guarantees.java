@@ -24,6 +24,11 @@ public final class Guarantees {
         return GUARANTEED + site + ":" + tenant;
     }
 
+    /** Whether a pool is its site's shared one. One that has moved keeps its name, behind a version and a slash. */
+    public static boolean isShared(String pool) {
+        return pool.startsWith(SHARED, pool.startsWith("v") ? pool.indexOf('/') + 1 : 0);
+    }
+
     /** Null if the name is not a pool's. */
     static @Nullable String siteOf(String resource) {
         return resource.startsWith(SHARED) || resource.startsWith(GUARANTEED) ? resource.split(":", 3)[1] : null;

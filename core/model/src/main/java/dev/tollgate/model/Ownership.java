@@ -24,7 +24,11 @@ public record Ownership(
      * @param version the last in which the old index was open
      * @param leasesEndInS how long after the move, or its fence, a fenced cell's queries may still run
      */
-    public record Move(int from, int to, int formerOwner, long version, long leasesEndInS) {}
+    public record Move(int from, int to, int formerOwner, long version, long leasesEndInS) {
+        Move withLeasesEndInS(long seconds) {
+            return new Move(from, to, formerOwner, version, seconds);
+        }
+    }
 
     public Ownership {
         quotaOwners = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(quotaOwners, Map.of())));

@@ -13,8 +13,14 @@ public record QueryRecord(Decision decision, @Nullable Lease lease) {
         return decision.id();
     }
 
-    public boolean mayRun() {
+    /** Whether the lease has not ended, though it may promise nothing at the moment. */
+    public boolean held() {
         return lease != null && lease.state() == Lease.State.HELD;
+    }
+
+    /** Whether the holder is promised any time. */
+    public boolean mayRun() {
+        return lease != null && held() && lease.remainingS() > 0;
     }
 
     /** The public form, in which the decision's fields stand beside the lease. */
@@ -34,6 +40,10 @@ public record QueryRecord(Decision decision, @Nullable Lease lease) {
 
     @JsonValue
     Flat flatten() {
+        return flatten(mayRun());
+    }
+
+    Flat flatten(boolean mayRun) {
         if (decision instanceof Decision.Admission yes) {
             return new Flat(
                     id(),
@@ -46,7 +56,7 @@ public record QueryRecord(Decision decision, @Nullable Lease lease) {
                     null,
                     null,
                     null,
-                    mayRun(),
+                    mayRun,
                     lease);
         }
         Decision.Rejection no = (Decision.Rejection) decision;

@@ -76,11 +76,6 @@ public record TenantLimit(
         return maxQueryUsd == null || placement.usd() <= maxQueryUsd * (1 + 1e-6);
     }
 
-    /** Whether it has a setting that a node below {@link FeatureLevel#ONE} would ignore. */
-    boolean needsLevelOne() {
-        return !equals(new TenantLimit(name, maxCores, maxGbps, maxValue));
-    }
-
     private static void check(String field, @Nullable Double value, double least, double most) {
         if (value != null) {
             Require.between(field, value, least, most);

@@ -50,8 +50,6 @@ class AmendmentTest {
         Estate estate = new Estate(new Amendment(FIRST, List.of("ap")).edit(edited));
         assertThat(Stream.of("a", "b", "c").map(tenant -> owner(estate, "cores:" + tenant)))
                 .doesNotContain(AP);
-        assertThatThrownBy(() -> new Amendment(FIRST.foundedAt(FeatureLevel.ZERO), List.of("ap")).edit(edited))
-                .hasMessageContaining("would belong to the fenced cell ap");
     }
 
     @Test
@@ -101,13 +99,14 @@ class AmendmentTest {
     }
 
     @Test
-    void theDefaultWaitForAFencedCellCanBeShortenedOnce() {
+    void theWaitForAFencedCellCanBeShortened() {
         ClusterConfig slow = new Amendment(FIRST, List.of("eu")).assign("ap", taking(false, List.of("eu1"), List.of()));
         Assignment word = new Assignment(false, List.of(), List.of(), null, 30);
         ClusterConfig quick = new Amendment(slow, List.of("eu")).assign("ap", word);
         Estate estate = new Estate(quick);
         assertThat(estate.moveTo(estate.resourceIndex("eu1")))
-                .matches(move -> move.leasesEndInS() == 30 && move.version() == slow.version());
+                .matches(move -> move.leasesEndInS() == 30 && move.version() == FIRST.version());
+        assertThat(quick.resources()).as("nothing is closed again").isEqualTo(slow.resources());
         assertThat(new Amendment(quick, List.of("eu")).assign("ap", word)).isSameAs(quick);
     }
 

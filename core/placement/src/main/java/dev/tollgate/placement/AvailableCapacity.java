@@ -16,6 +16,11 @@ public interface AvailableCapacity {
     /** The most that a new placement may take: never negative, and never above capacity less used. */
     long free(int resource);
 
+    /** What this query could not have even on an idle estate: the cores that are guaranteed to other tenants. */
+    default long setAside(int resource) {
+        return 0;
+    }
+
     /**
      * False for a site or link that has stopped answering. No placement may run at, read from, route through or send
      * its result to a site whose compute is unreachable.

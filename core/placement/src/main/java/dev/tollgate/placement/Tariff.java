@@ -12,4 +12,14 @@ public interface Tariff {
      * #present} asks, and has the same weight on dollars.
      */
     Costs idle(Query query, AvailableCapacity room);
+
+    /**
+     * A value with which a refused query would be admitted.
+     *
+     * @param excess how much more it costs than on an idle estate
+     * @param charge the part of that which is paid for the room, and not for a larger bill
+     */
+    default double valueNeeded(Query query, double excess, double charge) {
+        return excess;
+    }
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
@@ -25,11 +24,10 @@ public final class LearnedPricing implements Pricing, Tariff {
     /** How often the levels move, and the other cells are told. */
     private static final double STEP_S = 0.5;
 
-    private static final double[] NO_NEWS = {};
-
     private final Tuning tuning;
     private final Levels levels;
     private final UsualValue usualValue;
+    private final TenantValues tenantValues;
     private final RunTimes runTimes;
     private final PeerPressures peers;
     private Estate estate;
@@ -41,6 +39,7 @@ public final class LearnedPricing implements Pricing, Tariff {
         levels = new Levels(tuning);
         levels.amend(estate);
         usualValue = new UsualValue(tuning);
+        tenantValues = new TenantValues(tuning, usualValue);
         runTimes = new RunTimes(tuning);
         peers = new PeerPressures();
     }
@@ -65,12 +64,18 @@ public final class LearnedPricing implements Pricing, Tariff {
             return idle(query, room);
         }
         double runsS = expectedS(query);
-        return charge(room, rentS(runsS), runsS / (1 + runsS / tuning.wallHorizonS()));
+        double share = tenantValues.shareOfPrices(query.tenant(), valueOf(query));
+        return charge(room, share * rentS(runsS), share * runsS / (1 + runsS / tuning.wallHorizonS()));
     }
 
     @Override
     public Costs idle(Query query, AvailableCapacity room) {
         return new Bill(1 / usdPerValue());
+    }
+
+    @Override
+    public double valueNeeded(Query query, double excess, double charge) {
+        return tenantValues.valueNeeded(query.tenant(), valueOf(query), excess, charge);
     }
 
     @Override
@@ -90,6 +95,7 @@ public final class LearnedPricing implements Pricing, Tariff {
 
     @Override
     public void planned(Query query, double value, Verdict verdict, double nowS) {
+        tenantValues.add(query.tenant(), value);
         if (verdict instanceof Verdict.Place place) {
             usualValue.add(value);
             double surplus = usualValue.multiple(Math.max(
@@ -148,10 +154,9 @@ public final class LearnedPricing implements Pricing, Tariff {
         }
     }
 
-    /** The first release cannot read these figures, so during an upgrade each cell goes by its own queries. */
     @Override
     public double[] newsFor(int cell) {
-        return estate.hasLevel(FeatureLevel.ONE) ? peers.newsFor(cell, this::notes, steppedAtS) : NO_NEWS;
+        return peers.newsFor(cell, this::notes, steppedAtS);
     }
 
     @Override
@@ -161,7 +166,7 @@ public final class LearnedPricing implements Pricing, Tariff {
 
     @Override
     public double[] notes() {
-        return levels.own.report(usualValue.get()).write();
+        return levels.own.report(usualValue).write();
     }
 
     @Override
@@ -177,6 +182,10 @@ public final class LearnedPricing implements Pricing, Tariff {
     public void amend(Estate later) {
         estate = later;
         levels.amend(later);
+    }
+
+    private double valueOf(Query query) {
+        return estate.rulesOf(query.tenant()).value(query);
     }
 
     private double rentS(double runsS) {

@@ -62,7 +62,10 @@ final class PeerPressures {
     void sum(Pressure sum, UsualValue usualValue, double nowS) {
         sum.clear();
         for (Peer peer : peers.values()) {
-            sum.add(peer.report, usualValue.multiple(peer.report.usualValue()), Math.max(0, nowS - peer.heardAtS));
+            sum.add(
+                    peer.report,
+                    usualValue.multipleOfPeer(peer.report.usualValue()),
+                    Math.max(0, nowS - peer.heardAtS));
         }
     }
 

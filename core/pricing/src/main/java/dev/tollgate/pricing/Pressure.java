@@ -55,7 +55,8 @@ final class Pressure {
         Arrays.fill(rates, 0);
     }
 
-    PressureReport report(double usualValue) {
+    /** Its unit is the mean value, which tells another cell how much these queries have counted for. */
+    PressureReport report(UsualValue usualValue) {
         int[] resources = new int[resources()];
         double[] some = new double[rates.length];
         int count = 0;
@@ -65,11 +66,14 @@ final class Pressure {
                 sum += rates[resource * SIGNALS + signal];
             }
             if (sum > 0) {
-                System.arraycopy(rates, resource * SIGNALS, some, count * SIGNALS, SIGNALS);
+                for (int signal = 0; signal < SIGNALS; signal++) {
+                    some[count * SIGNALS + signal] = rates[resource * SIGNALS + signal] / usualValue.meanMultiple();
+                }
                 resources[count++] = resource;
             }
         }
-        return new PressureReport(usualValue, Arrays.copyOf(resources, count), Arrays.copyOf(some, count * SIGNALS));
+        return new PressureReport(
+                usualValue.mean(), Arrays.copyOf(resources, count), Arrays.copyOf(some, count * SIGNALS));
     }
 
     private double[] keptAfter(double seconds) {

@@ -21,6 +21,8 @@ import java.util.Set;
  * @param mostRentMultiple a refusal lifts the rent to at most this many times what that query could pay, so that like
  *     queries do not price each other out of free room, and retries of one huge query do not price out the rest
  * @param mostValueMultiple no query counts for more than this many usual ones, so that one outlier moves no price
+ * @param mostTenantMultiple to one tenant, the others' values count for at most this many times its own. At 10, a loud tenant
+ *     keeps two fifths of what it leaves of an overloaded site idle, and at 4 under a fifth.
  * @param valueMemoryQueries how many queries the usual value is taken over: enough that it jitters by only a few percent
  * @param runMemoryQueries how many runs a real running time is taken over. One run can at most double it.
  * @param planWeightQueries as how many runs the planned time counts, so that the first odd run does not decide
@@ -40,6 +42,7 @@ record Tuning(
         double patienceS,
         double mostRentMultiple,
         double mostValueMultiple,
+        double mostTenantMultiple,
         double valueMemoryQueries,
         double runMemoryQueries,
         double planWeightQueries,
@@ -104,6 +107,7 @@ record Tuning(
                 /* patienceS= */ lacking.contains(Mechanism.PATIENCE) ? NEVER : 70,
                 /* mostRentMultiple= */ 1.2,
                 /* mostValueMultiple= */ 20,
+                /* mostTenantMultiple= */ 4,
                 /* valueMemoryQueries= */ 200,
                 /* runMemoryQueries= */ 30,
                 /* planWeightQueries= */ lacking.contains(Mechanism.RUN_TIMES) ? NEVER : 2,

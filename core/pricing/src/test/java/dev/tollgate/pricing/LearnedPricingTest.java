@@ -11,13 +11,17 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.placement.Tariff;
 import dev.tollgate.placement.Verdict;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites a and b have 1,000 cores each. Unless a test says otherwise, all work must run at a. */
@@ -88,6 +92,45 @@ class LearnedPricingTest {
             }
         };
         assertThat(priceWith(once)).isCloseTo(priceWith(cell -> {}), withinPercentage(15));
+    }
+
+    /** Each asks for three quarters of the site, so at best two thirds of the polite tenant's queries are refused. */
+    @ParameterizedTest
+    @CsvSource({"2, 1", "20, 2", "1000, 3", "1e9, 4", "1e12, 5"})
+    void aTenantThatOverstatesItsValuesLeavesTheOtherWhatItDoesNotUse(double value, int seed) {
+        Map<String, Double> refused = contend(cell(TWO_SITES), value, seed);
+        assertThat(refused.get("polite")).isLessThan(0.77);
+        assertThat(refused.get("loud")).isLessThan(value > 2 ? 0.1 : refused.get("polite"));
+    }
+
+    @Test
+    void norDoesItPriceOutAnotherCellsTenants() {
+        TestCell both = cell(TWO_SITES);
+        contend(both, 1e9, 1);
+        TestCell other = cell(TWO_SITES);
+        other.pricing.hear(0, both.pricing.newsFor(1), 0);
+        other.pricing.advance(both, 1);
+        assertThat(costOf(other, both)).isCloseTo(costOf(both, both), withinPercentage(25));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"polite, 1", "polite, 0", "new, 0", "new, 1e-320", "new, 1e-9"})
+    void theValueThatAnOutbidQueryIsToldItNeedsIsEnough(String tenant, double value) {
+        TestCell cell = cell(TWO_SITES);
+        contend(cell, 1e9, 1);
+        cell.pass(5);
+        Query large = pinned(50, 1000).withTenant(tenant).withValue(value);
+        Double needed = ((Verdict.Refuse) cell.quote(large)).rejection().valueNeeded();
+        assertThat(outcome(cell.quote(large.withValue(needed)))).isEqualTo(ADMITTED);
+    }
+
+    @Test
+    void worthlessQueriesEarnTheirTenantNoDiscount() {
+        TestCell cell = loaded(1.3, 1, any -> {});
+        for (int number = 0; number < 1000; number++) {
+            cell.submit(pinned(2000, 1).withTenant("sly").withValue(1e-9), 1);
+        }
+        assertThat(outcome(cell.quote(pinned(10, 10_000).withTenant("sly")))).isEqualTo(Reasons.CONGESTED);
     }
 
     @Test
@@ -194,12 +237,12 @@ class LearnedPricingTest {
     }
 
     @Test
-    void theFirstReleaseIsToldNothingAndItsFiguresAreIgnored() {
+    void theFirstReleasesFiguresAreIgnored() {
         Estate upgrading = new Estate(ClusterConfig.found(TWO_SITES).foundedAt(0));
         TestCell cell = new TestCell(upgrading, LearnedPricing.policy(), 0);
         cell.submit(pinned(900, 60), 60);
         cell.pass(1);
-        assertThat(cell.pricing.newsFor(1)).isEmpty();
+
         TestCell control = new TestCell(upgrading, LearnedPricing.policy(), 0);
         control.submit(pinned(900, 60), 60);
         control.pass(1);
@@ -216,6 +259,28 @@ class LearnedPricingTest {
     /** The mean price under a steady overload, with something more done ten times a second. */
     private double priceWith(Consumer<TestCell> more) {
         return meanPrice(loaded(1.3, 1, more), 1.3, 1);
+    }
+
+    /** By tenant, the share that is refused. */
+    private Map<String, Double> contend(TestCell cell, double loudValue, int seed) {
+        Random random = new Random(seed);
+        Map<String, Double> refused = new HashMap<>();
+        for (int number = 0; number < 6000; number++) {
+            cell.pass(-Math.log(1 - random.nextDouble()) / 5);
+            Query query = number % 2 == 0
+                    ? pinned(10, 30).withTenant("polite")
+                    : pinned(10, 30).withTenant("loud").withValue(loudValue);
+            refused.merge(
+                    query.tenant(), cell.submit(query, 30) instanceof Verdict.Refuse ? 1 / 3000.0 : 0, Double::sum);
+        }
+        return refused;
+    }
+
+    /** What one cell's prices ask of the polite tenant for a core, on the other's room. */
+    private double costOf(TestCell prices, TestCell room) {
+        return ((Tariff) prices.pricing)
+                .present(pinned(1, 30).withTenant("polite"), room)
+                .cost(0, 1000);
     }
 
     private double meanPrice(TestCell cell, double load, double value) {

@@ -1,9 +1,9 @@
 package dev.tollgate.replica;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.replica.raft.Consensus;
@@ -76,7 +76,7 @@ final class LeaderThread implements AutoCloseable {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
         } else if (isShed(request)) {
-            reply.accept(Leader.OVERLOADED);
+            reply.accept(Answer.OVERLOADED);
         } else if (!enqueue(request, reply)) {
             reply.accept(OVERLOADED);
         } else if (closed) {

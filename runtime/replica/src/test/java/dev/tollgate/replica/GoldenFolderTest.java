@@ -6,6 +6,8 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.replica.store.Backup;
@@ -42,7 +44,13 @@ class GoldenFolderTest {
                 assertThat(record(cell, part + "3").decision()).isInstanceOf(Decision.Rejection.class);
             }
             cell.awaitAgreement();
-            assertThat(cell.get(0).events(0, 100)).hasSize(13);
+            assertThat(cell.get(0).events(0, 100))
+                    .as("the 13 that were stored, and the rise of the feature level")
+                    .hasSize(14)
+                    .last()
+                    .isInstanceOfSatisfying(
+                            Event.Amend.class,
+                            rise -> assertThat(rise.charter().featureLevel()).isEqualTo(FeatureLevel.LATEST));
         }
     }
 

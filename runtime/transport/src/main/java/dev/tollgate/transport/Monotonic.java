@@ -6,6 +6,10 @@ public final class Monotonic {
 
     private Monotonic() {}
 
+    public static long micros() {
+        return (System.nanoTime() - START_NANOS) / 1000;
+    }
+
     public static long millis() {
         return (System.nanoTime() - START_NANOS) / 1_000_000;
     }

@@ -21,7 +21,7 @@ class ReplayLossTest {
     private static final ReplayOptions PLAIN = ReplayOptions.of(Policies.named(Policies.DEFAULT));
 
     @Test
-    void whatALostRegionBorrowedComesBackOnlyIfLoansLapse() {
+    void whatALostRegionBorrowedComesBack() {
         List<TraceLine> trace = List.of(
                 line(0, 1000, "holds@ap0", "eu1"),
                 line(20, 1, "early@eu0", "eu1"),
@@ -32,7 +32,6 @@ class ReplayLossTest {
         ReplaySummary lapsing = replay(trace, options);
         assertThat(lapsing.admitted()).isEqualTo(3);
         assertThat(lapsing.fromLostSites()).isEqualTo(1);
-        assertThat(replay(trace, options.withFeatureLevel(0)).admitted()).isEqualTo(2);
     }
 
     @Test

@@ -82,9 +82,10 @@ final class AdmissionCheck {
                 long until = times(promises, endedElsewhere ? Fact.Seen::sentUs : Fact.Seen::promisedUntilUs)
                         .max()
                         .orElseThrow();
-                long givenUp =
-                        times(Fact.Seen::asksToEnd, Fact.Seen::sentUs).min().orElse(until);
-                entitlements.add(clock, grant.holds(), from.getAsLong(), Math.min(until, givenUp));
+                long givenUp = times(one -> one.asksToEnd() || one.showsEnded(), Fact.Seen::sentUs)
+                        .min()
+                        .orElse(until);
+                entitlements.add(clock, grant, from.getAsLong(), Math.min(until, givenUp));
             }
         }
 

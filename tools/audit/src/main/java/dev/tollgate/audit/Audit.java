@@ -25,6 +25,7 @@ public final class Audit implements AutoCloseable {
 
     private final Findings findings = new Findings();
     private final Buckets<Fact> facts = new Buckets<>(Fact[]::new);
+    private final Buckets<Fact> takeovers = new Buckets<>(Fact[]::new);
     private final Timelines timelines = new Timelines(findings);
     private final Entitlements entitlements = new Entitlements();
     private final Map<String, String> clockOfClient = new HashMap<>();
@@ -61,10 +62,6 @@ public final class Audit implements AutoCloseable {
         return exchange -> {
             exchanges.increment();
             facts.add(exchange.id(), Fact.Seen.of(clock, slackUs, exchange));
-            Fact.Seen takeover = Fact.Seen.ofReplaced(clock, slackUs, exchange);
-            if (takeover != null) {
-                facts.add(takeover.id(), takeover);
-            }
         };
     }
 
@@ -82,7 +79,10 @@ public final class Audit implements AutoCloseable {
         outages.forEach(outage -> outage.checkNames(estate));
         ReplyCheck replies = new ReplyCheck(findings, timelines);
         AdmissionCheck admitted = new AdmissionCheck(findings, timelines, entitlements, estate, outagesByClock);
-        forEachDossier(dossier -> {
+        if (histories.haveReplacements()) {
+            forEachDossier(false, this::tellReplaced);
+        }
+        forEachDossier(true, dossier -> {
             if (histories.knowAllOf(dossier.id)) {
                 replies.check(dossier);
                 dossier.decisions.stream().limit(1).forEach(decided -> follow(dossier, decided, admitted));
@@ -90,6 +90,7 @@ public final class Audit implements AutoCloseable {
         });
         timelines.check();
         entitlements.check(histories.highestCapacities(), findings);
+        histories.bills().check(histories.highestCapacities(), findings);
         return findings.report(
                 new AuditReport.Checked(
                         exchanges.sum(),
@@ -107,16 +108,29 @@ public final class Audit implements AutoCloseable {
     @Override
     public void close() throws IOException {
         facts.close();
+        takeovers.close();
         timelines.close();
         entitlements.close();
     }
 
-    private void forEachDossier(Consumer<Dossier> check) {
+    private void tellReplaced(Dossier dossier) {
+        for (Fact.Decided decided : dossier.decisions) {
+            String old = decided.grant() == null ? null : decided.grant().replaces();
+            if (old != null) {
+                dossier.exchanges.forEach(seen -> takeovers.add(old, seen.toReplaced(old)));
+            }
+        }
+    }
+
+    private void forEachDossier(boolean withTakeovers, Consumer<Dossier> check) {
         for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
             Map<String, Dossier> dossiers = new LinkedHashMap<>();
-            facts.read(
-                    bucket,
-                    fact -> dossiers.computeIfAbsent(fact.id(), Dossier::new).add(fact));
+            Consumer<Fact> file =
+                    fact -> dossiers.computeIfAbsent(fact.id(), Dossier::new).add(fact);
+            facts.read(bucket, file);
+            if (withTakeovers) {
+                takeovers.read(bucket, file);
+            }
             dossiers.values().forEach(check);
         }
     }

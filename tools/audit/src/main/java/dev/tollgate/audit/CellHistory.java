@@ -7,6 +7,7 @@ import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one cell's events in order. It keeps only the live reservations, and hands on what concerns each ID. */
 final class CellHistory {
+    /** By account what it has booked, and by resource the most that it, or a query that it replaced, has held. */
+    private record Live(Map<String, Long> booked, Map<Integer, Long> room) {}
+
     final String cell;
     final CellAccounts accounts;
     /** The versions of the topology that the cell has taken up, in order. */
@@ -23,13 +27,17 @@ final class CellHistory {
 
     private final Findings findings;
     private final Consumer<Fact> facts;
+    private final Bills bills;
     private final boolean listUsed;
-    private final Map<String, Map<String, Long>> live = new HashMap<>();
+    private final Map<String, Live> live = new HashMap<>();
+    private Map<Integer, Long> roomJustReleased = Map.of();
     private long seq;
+    private boolean hasReplacements;
     /** The query that the latest event completed. A capacity that comes into force through that does not count. */
     private @Nullable String justCompleted;
 
-    CellHistory(String cell, Findings findings, Consumer<Fact> facts, boolean listUsed) {
+    CellHistory(String cell, Findings findings, Consumer<Fact> facts, Bills bills, boolean listUsed) {
+        this.bills = bills;
         this.cell = cell;
         this.findings = findings;
         this.facts = facts;
@@ -39,6 +47,10 @@ final class CellHistory {
 
     long seq() {
         return seq;
+    }
+
+    boolean hasReplacements() {
+        return hasReplacements;
     }
 
     void skipTo(long last) {
@@ -116,13 +128,49 @@ final class CellHistory {
         if (query.replaces() != null && !query.replaces().equals(justCompleted)) {
             fault(Promise.RELEASE, admit.id() + " replaces " + query.replaces() + ", but does not complete it");
         }
+        hasReplacements |= query.replaces() != null;
+        bill(admit);
         Map<String, Long> holds = CellAccounts.holds(estate(), query.tenant(), placement.reserved());
-        Map<String, Long> booked = new HashMap<>();
-        holds.forEach((name, amount) -> booked.put(account(estate(), name), amount));
-        accounts.reserve(booked);
-        live.put(admit.id(), booked);
+        live.put(admit.id(), book(holds, query.replaces() == null ? Map.of() : roomJustReleased));
         List<String> used = listUsed ? PlacementRules.used(placement) : List.of();
-        decided(admit.id(), query, admit.decision(), new Fact.Grant(query.leaseS(), holds, used));
+        List<String> pooled =
+                holds.keySet().stream().filter(estate()::hasGuarantees).toList();
+        decided(
+                admit.id(),
+                query,
+                admit.decision(),
+                new Fact.Grant(query.tenant(), query.replaces(), query.leaseS(), holds, pooled, used));
+    }
+
+    /**
+     * A replacement may keep room with a resource's former owner, and no event says whether it did. So that much is
+     * booked with neither owner, and is judged only by what the holders were told.
+     */
+    private Live book(Map<String, Long> holds, Map<Integer, Long> takenOver) {
+        Map<Integer, Long> room = new HashMap<>(takenOver);
+        Map<String, Long> booked = new HashMap<>();
+        holds.forEach((name, amount) -> {
+            int index = estate().resourceIndex(name);
+            long mayKeep = takenOver.entrySet().stream()
+                    .filter(old -> old.getKey() != index
+                            && old.getKey() != Estate.NONE
+                            && estate().successor(old.getKey()) == index)
+                    .mapToLong(Map.Entry::getValue)
+                    .sum();
+            booked.put(account(estate(), name), Math.max(0, amount - mayKeep));
+            room.merge(index, amount, Math::max);
+        });
+        accounts.reserve(booked);
+        return new Live(booked, room);
+    }
+
+    private void bill(Event.Admit admit) {
+        TenantLimit tenant = estate().rulesOf(admit.query().tenant());
+        if (!tenant.allowsLease(admit.query())
+                || !tenant.allowsBill(admit.decision().placement())) {
+            fault(Promise.CAPACITY, admit.id() + " is above its tenant's max_lease_s or max_query_usd");
+        }
+        bills.add(tenant, admit);
     }
 
     /** A plan may have been billed at the prices of the version before the one under which it commits. */
@@ -148,12 +196,13 @@ final class CellHistory {
     }
 
     private void release(Event.Release release) {
-        Map<String, Long> holds = live.remove(release.id());
-        if (holds == null || release.cause() == Lease.State.HELD) {
+        Live held = live.remove(release.id());
+        if (held == null || release.cause() == Lease.State.HELD) {
             fault(Promise.RELEASE, release.id() + " is released a second time, or was never admitted");
             return;
         }
-        accounts.release(holds);
+        accounts.release(held.booked());
+        roomJustReleased = held.room();
         facts.accept(new Fact.Released(release.id(), seq, release.cause()));
     }
 

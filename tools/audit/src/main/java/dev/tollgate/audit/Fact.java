@@ -56,8 +56,19 @@ sealed interface Fact {
             long decision,
             @Nullable Grant grant) implements Fact {}
 
-    /** The sites and links in {@code used} are listed only if there are outages to check them against. */
-    record Grant(double leaseS, Map<String, Long> holds, List<String> used) {}
+    /**
+     * What an admission gave its holder.
+     *
+     * @param pooledSites those of its sites that had guarantees
+     * @param used its sites and links, listed only if there are outages to check them against
+     */
+    record Grant(
+            String tenant,
+            @Nullable String replaces,
+            double leaseS,
+            Map<String, Long> holds,
+            List<String> pooledSites,
+            List<String> used) {}
 
     record Released(String id, long seq, Lease.State cause) implements Fact {}
 
@@ -72,7 +83,8 @@ sealed interface Fact {
             long query,
             long decision,
             Lease.@Nullable State state,
-            long remainingUs)
+            long remainingUs,
+            boolean mayRun)
             implements Fact {
         static Seen of(String clock, long slackUs, Exchange exchange) {
             QueryRecord record = exchange.record();
@@ -87,26 +99,22 @@ sealed interface Fact {
                     digest(exchange.query()),
                     digest(record == null ? null : record.decision()),
                     lease == null ? null : lease.state(),
-                    lease == null ? 0 : (long) (lease.remainingS() * 1e6));
+                    lease == null ? 0 : (long) (lease.remainingS() * 1e6),
+                    exchange.mayRun());
         }
 
-        /** To the query that it replaces, a submit that was not refused is a completion whose answer was lost. */
-        static @Nullable Seen ofReplaced(String clock, long slackUs, Exchange exchange) {
-            String id = exchange.query() == null ? null : exchange.query().replaces();
-            QueryRecord record = exchange.record();
-            return id == null || (record != null && record.lease() == null)
-                    ? null
-                    : new Seen(
-                            id,
-                            clock,
-                            Exchange.Op.COMPLETE,
-                            exchange.sentUs() - slackUs,
-                            exchange.answeredUs() + slackUs,
-                            0,
-                            ABSENT,
-                            ABSENT,
-                            null,
-                            0);
+        /**
+         * A replaced query ends for its holder once that hears of the replacement's admission, and no sooner. So to the
+         * old ID, an exchange about the new one is like a completion that is sent then, or never.
+         */
+        Seen toReplaced(String old) {
+            boolean hears = state != null || op == Exchange.Op.RENEW || op == Exchange.Op.COMPLETE;
+            long heardUs = hears ? sentUs : Long.MAX_VALUE;
+            return new Seen(old, clock, Exchange.Op.COMPLETE, heardUs, heardUs, 0, ABSENT, ABSENT, null, 0, false);
+        }
+
+        boolean showsEnded() {
+            return state != null && !showsHeld();
         }
 
         boolean hasRecord() {

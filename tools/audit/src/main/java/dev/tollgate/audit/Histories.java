@@ -21,6 +21,7 @@ final class Histories {
     private final Findings findings;
     private final Map<String, CellHistory> cells = new LinkedHashMap<>();
     private final Map<String, String> whyUnread = new LinkedHashMap<>();
+    private final Bills bills = new Bills();
     private final @Nullable Estate latest;
 
     /**
@@ -30,7 +31,7 @@ final class Histories {
     Histories(EventSource source, Findings findings, Consumer<Fact> facts, boolean listUsed) throws IOException {
         this.source = source;
         this.findings = findings;
-        source.cells().forEach(cell -> cells.put(cell, new CellHistory(cell, findings, facts, listUsed)));
+        source.cells().forEach(cell -> cells.put(cell, new CellHistory(cell, findings, facts, bills, listUsed)));
         cells.values().forEach(this::catchUp);
         List<Heard> heard = new ArrayList<>();
         cells.forEach((cell, history) ->
@@ -50,6 +51,14 @@ final class Histories {
 
     long events() {
         return cells.values().stream().mapToLong(CellHistory::seq).sum();
+    }
+
+    Bills bills() {
+        return bills;
+    }
+
+    boolean haveReplacements() {
+        return cells.values().stream().anyMatch(CellHistory::hasReplacements);
     }
 
     List<String> gaps() {

@@ -31,6 +31,9 @@ final class ReplyCheck {
     }
 
     private void check(Fact.Seen seen, Fact.Decided decided, Fact.@Nullable Released release) {
+        if (seen.mayRun() && !(seen.showsHeld() && seen.remainingUs() > 0)) {
+            fault(Promise.CAPACITY, seen, "said may_run, but promised no time");
+        }
         if (seen.showsUndecided()) {
             mark(seen, decided, Kind.SHOWN_UNDECIDED, decided.seq(), seen.sentUs());
         } else if (seen.hasRecord() && seen.decision() != decided.decision()) {

@@ -127,7 +127,7 @@ final class LedgerRig {
 
     private void ask(Op op, String id, @Nullable Query query, Entry entry) {
         QueryRecord record = apply(home(id), entry) instanceof Outcome.Found found ? found.record() : null;
-        int status = record == null ? 404 : op == Op.RENEW && !record.mayRun() ? 409 : 200;
+        int status = record == null ? 404 : op == Op.RENEW && !record.held() ? 409 : 200;
         boolean lost = random.nextInt(20) == 0;
         long sentUs = nowMs * 1000 - delayUs();
         // A client that gives up may do so before its request arrives.

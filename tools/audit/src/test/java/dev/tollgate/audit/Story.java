@@ -45,7 +45,10 @@ final class Story {
     }
 
     void admit(String cell, Query query, String site) {
-        Decision.Admission admission = Fixtures.admission(query, site);
+        admit(cell, query, Fixtures.admission(query, site));
+    }
+
+    void admit(String cell, Query query, Decision.Admission admission) {
         queries.put(query.id(), query);
         decisions.put(query.id(), admission);
         event(cell, seq -> new Event.Admit(seq, ANY_TIME, query.id(), query, admission));

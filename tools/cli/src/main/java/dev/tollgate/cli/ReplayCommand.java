@@ -8,7 +8,6 @@ import dev.tollgate.analysis.report.ReportScenario;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
@@ -66,12 +65,6 @@ final class ReplayCommand implements Callable<Integer> {
 
     @Option(names = "--immortal-cells", description = "No crash takes a replica: the ideal to compare with.")
     boolean immortalCells;
-
-    @Option(
-            names = "--feature-level",
-            paramLabel = "N",
-            description = "0 for the first release's loans, which never lapse.")
-    int featureLevel = FeatureLevel.LATEST;
 
     @Option(names = "--report", paramLabel = "FILE", description = "Gets a web page that compares policies.")
     @Nullable
@@ -140,14 +133,7 @@ final class ReplayCommand implements Callable<Integer> {
         if (report != null && !losses.isEmpty()) {
             throw new InvalidInputException("--report", "compares with a bound that knows of no losses. Leave it out.");
         }
-        if (featureLevel < 0 || featureLevel > FeatureLevel.LATEST) {
-            throw new InvalidInputException(
-                    "--feature-level", "is " + featureLevel + ". Give 0 to " + FeatureLevel.LATEST + ".");
-        }
-        return ReplayOptions.of(Policies.named(name))
-                .withCells(cells)
-                .withLosses(losses, immortalCells)
-                .withFeatureLevel(featureLevel);
+        return ReplayOptions.of(Policies.named(name)).withCells(cells).withLosses(losses, immortalCells);
     }
 
     private static ReplayObserver withProgress(ReplayObserver file) {

@@ -90,7 +90,7 @@ final class RunCommand extends ClientCommand {
         } else {
             err().line(Wording.headline(record));
         }
-        if (!json && !record.mayRun()) {
+        if (!json && !record.held()) {
             err().line("This ID will always get this answer. Add --new-id for a new attempt.");
         }
     }

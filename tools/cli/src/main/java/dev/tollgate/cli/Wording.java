@@ -34,7 +34,7 @@ final class Wording {
         Lease lease = record.lease();
         String state = lease == null
                 ? ""
-                : record.mayRun()
+                : record.held()
                         ? " The lease is held for " + number(lease.remainingS()) + " s more."
                         : " The lease has ended: " + lease.state().name().toLowerCase(Locale.ROOT) + ".";
         return record.id() + " was " + outcome(record.decision()) + "." + state;

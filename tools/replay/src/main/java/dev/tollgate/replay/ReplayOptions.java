@@ -2,7 +2,6 @@ package dev.tollgate.replay;
 
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Policy;
 import java.util.List;
@@ -22,42 +21,34 @@ public record ReplayOptions(
         double newsDelayS,
         @Nullable Double failoverAtS,
         List<Loss> losses,
-        boolean immortalCells,
-        int featureLevel) {
+        boolean immortalCells) {
     private static final int REPLICAS = 3;
 
     public static ReplayOptions of(Policy policy) {
-        return new ReplayOptions(policy, null, 0, null, List.of(), false, FeatureLevel.LATEST);
+        return new ReplayOptions(policy, null, 0, null, List.of(), false);
     }
 
     public ReplayOptions withCells(@Nullable Integer count) {
-        return new ReplayOptions(policy, count, newsDelayS, failoverAtS, losses, immortalCells, featureLevel);
+        return new ReplayOptions(policy, count, newsDelayS, failoverAtS, losses, immortalCells);
     }
 
     public ReplayOptions withNewsDelayS(double seconds) {
-        return new ReplayOptions(policy, cells, seconds, failoverAtS, losses, immortalCells, featureLevel);
+        return new ReplayOptions(policy, cells, seconds, failoverAtS, losses, immortalCells);
     }
 
     public ReplayOptions withFailoverAtS(double atS) {
-        return new ReplayOptions(policy, cells, newsDelayS, atS, losses, immortalCells, featureLevel);
+        return new ReplayOptions(policy, cells, newsDelayS, atS, losses, immortalCells);
     }
 
     public ReplayOptions withLosses(List<Loss> all, boolean sparingCells) {
-        return new ReplayOptions(policy, cells, newsDelayS, failoverAtS, List.copyOf(all), sparingCells, featureLevel);
-    }
-
-    public ReplayOptions withFeatureLevel(int level) {
-        return new ReplayOptions(policy, cells, newsDelayS, failoverAtS, losses, immortalCells, level);
+        return new ReplayOptions(policy, cells, newsDelayS, failoverAtS, List.copyOf(all), sparingCells);
     }
 
     /** With losses the number of replicas matters, so it is a real cluster's. */
     ClusterConfig charter(Topology topology) {
         Integer replicas = losses.isEmpty() ? Integer.valueOf(REPLICAS) : null;
         return ClusterConfig.found(
-                        topology,
-                        cells == null
-                                ? CellLayout.byRegion(topology, replicas)
-                                : CellLayout.of(topology, cells, replicas))
-                .foundedAt(featureLevel);
+                topology,
+                cells == null ? CellLayout.byRegion(topology, replicas) : CellLayout.of(topology, cells, replicas));
     }
 }

@@ -6,7 +6,6 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Lineage;
-import dev.tollgate.model.FeatureLevel;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,27 +31,25 @@ public final class RollbackDetector {
     private long awaitedUntil = Timeline.LONG_AGO;
     private boolean wentBack;
 
-    RollbackDetector(LeaderContext context) {
+    public RollbackDetector(LeaderContext context) {
         this.context = context;
         states = context.states();
-        latest = new TreeMap<>(states.books().progress().seen());
-        wentBack = states.books().progress().wentBack();
+        latest = new TreeMap<>(states.ledger().progress().seen());
+        wentBack = states.ledger().progress().wentBack();
     }
 
     /** For a cell whose replicas have all just started. Its old data may know of fewer cells than there are. */
     public void await(int cells) {
         unheard.set(0, Math.max(cells, states.estate().cellCount()));
         unheard.clear(states.cell());
-        if (states.estate().hasLevel(FeatureLevel.ONE)) {
-            awaitedUntil = context.time().now() + LONGEST_WAIT;
-        }
+        awaitedUntil = context.time().now() + LONGEST_WAIT;
     }
 
     public boolean awaited() {
         return context.time().now() < awaitedUntil
                 && unheard.stream()
                         .anyMatch(cell -> cell >= states.estate().cellCount()
-                                || !states.books().fenced(cell));
+                                || !states.ledger().fenced(cell));
     }
 
     public boolean wentBack() {
@@ -64,18 +61,14 @@ public final class RollbackDetector {
     }
 
     /** False if the sender's log lacks what it was once seen to have, as a deposed leader's does too. */
-    boolean hear(int cell, Message.@Nullable Status status) {
+    boolean hear(int cell, Message.Status status) {
         unheard.clear(cell);
-        if (status == null) {
-            return true;
-        }
+
         if (!wentBack
                 && status.seen() != null
-                && !states.books().progress().lineage().covers(status.seen())) {
+                && !states.ledger().progress().lineage().covers(status.seen())) {
             wentBack = true;
-            if (states.estate().hasLevel(FeatureLevel.ONE)) {
-                context.proposals().add(new Entry.WentBack(), outcome -> {});
-            }
+            context.proposals().add(new Entry.WentBack(), outcome -> {});
         }
         if (cell >= states.estate().cellCount()) {
             return true;
@@ -95,9 +88,7 @@ public final class RollbackDetector {
 
     /** The last word of a cell that has fallen silent is logged at once. */
     void log(boolean atOnce) {
-        if (!unlogged.isEmpty()
-                && (atOnce || context.time().now() - loggedAt >= LOG_PERIOD)
-                && states.estate().hasLevel(FeatureLevel.ONE)) {
+        if (!unlogged.isEmpty() && (atOnce || context.time().now() - loggedAt >= LOG_PERIOD)) {
             loggedAt = context.time().now();
             context.proposals().add(new Entry.Seen(new TreeMap<>(unlogged)), outcome -> {});
             unlogged.clear();

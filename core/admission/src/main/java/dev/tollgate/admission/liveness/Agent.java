@@ -1,8 +1,10 @@
 package dev.tollgate.admission.liveness;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.ClockReading;
+import java.util.function.Supplier;
 
-/** What a site does with a probe. It keeps no state. */
+/** What a site does with a probe. It keeps no state, and only reads its clock. */
 public final class Agent {
     /** How an agent's messages leave. */
     public interface Network {
@@ -17,8 +19,10 @@ public final class Agent {
 
     private final String site;
     private final Network network;
+    private final Supplier<ClockReading> clock;
 
-    public Agent(String site, Network network) {
+    public Agent(String site, Network network, Supplier<ClockReading> clock) {
+        this.clock = clock;
         this.site = site;
         this.network = network;
     }
@@ -26,13 +30,15 @@ public final class Agent {
     public void receive(Message message, long healthyMillicores) {
         if (message instanceof Message.Probe probe) {
             network.sendToNode(
-                    probe.replyTo(), new Message.Echo(probe.epoch(), probe.nonce(), site, site, healthyMillicores));
+                    probe.replyTo(),
+                    new Message.Echo(probe.epoch(), probe.nonce(), site, site, healthyMillicores, clock.get()));
             Message.Crossing crossing = new Message.Crossing(probe.replyTo(), probe.epoch(), probe.nonce(), site);
             probe.neighbours().forEach(neighbour -> network.sendAcrossLink(neighbour, crossing));
         } else if (message instanceof Message.Crossing crossing) {
             network.sendToNode(
                     crossing.replyTo(),
-                    new Message.Echo(crossing.epoch(), crossing.nonce(), crossing.from(), site, healthyMillicores));
+                    new Message.Echo(
+                            crossing.epoch(), crossing.nonce(), crossing.from(), site, healthyMillicores, clock.get()));
         }
     }
 }

@@ -2,11 +2,12 @@ package dev.tollgate.admission.liveness;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
-import dev.tollgate.admission.scheduling.Booking;
-import dev.tollgate.admission.scheduling.TimeoutPolicy;
+import dev.tollgate.admission.attempts.Booking;
+import dev.tollgate.admission.state.AgentClocks;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
@@ -14,6 +15,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -52,7 +54,8 @@ public final class ProofOfLife {
     }
 
     private static final class Watch {
-        final ResourceState stock;
+        final ResourceState state;
+
         final Deque<Booking> waiting = new ArrayDeque<>();
         long sentNonce = Timeline.LONG_AGO;
         long provenNonce = Timeline.LONG_AGO;
@@ -61,7 +64,7 @@ public final class ProofOfLife {
         boolean wanted;
 
         Watch(ResourceState state) {
-            this.stock = state;
+            this.state = state;
         }
     }
 
@@ -69,7 +72,8 @@ public final class ProofOfLife {
     private final long epoch;
     private final ResourceStates states;
     private final Timeline time;
-    private final TimeoutPolicy timeouts;
+    private final Silences silences;
+    private final AgentClocks clocks;
     private final StallDetector stalls;
     private final Outbox outbox;
     private final Booking.Listener listener;
@@ -80,6 +84,8 @@ public final class ProofOfLife {
     /** How many of the wanted are only patrolled. */
     private int patrolled;
 
+    private Watch[] byResource = {};
+
     private long nextRoundAt = Timeline.LONG_AGO;
     /** By how much recent echoes were slower than the fastest from the same place. */
     private long queueing;
@@ -89,7 +95,8 @@ public final class ProofOfLife {
         epoch = context.epoch();
         states = context.states();
         time = context.time();
-        timeouts = context.timeouts();
+        silences = context.silences();
+        clocks = context.agentClocks();
         this.stalls = stalls;
         outbox = context.outbox();
         this.listener = listener;
@@ -120,23 +127,25 @@ public final class ProofOfLife {
         timeEcho(watch, time.now() - echo.nonce());
         watch.provenNonce = echo.nonce();
         watch.silentSince = echo.nonce() == watch.sentNonce ? Timeline.NEVER : time.now();
-        if (from == to && watch.stock.healthy != echo.healthyMillicores()) {
-            watch.stock.healthy = echo.healthyMillicores();
-            states.touch(watch.stock);
+        if (from == to) {
+            watch.state.setHealthy(echo.healthyMillicores());
+            if (echo.clock() != null) {
+                clocks.heard(echo.clock(), echo.nonce());
+            }
         }
         while (!watch.waiting.isEmpty() && watch.waiting.element().provenSince <= echo.nonce()) {
             watch.waiting.remove().gotOne(listener);
         }
-        boolean recovered = !watch.stock.reachable;
-        watch.stock.reachable = true;
+        boolean recovered = !watch.state.reachable();
+        watch.state.setReachable(true);
         return recovered;
     }
 
     /** Gives up on what stays silent, repeats probes that may be lost, and keeps an eye on what no query uses. */
     public void sweep() {
-        for (int resource = 0; resource < states.count(); resource++) {
-            Watch watch = watch(resource);
-            if (watch.silentSince < time.now() - timeouts.silenceLimit()) {
+        watchNewResources();
+        for (Watch watch : watches) {
+            if (watch.silentSince < time.now() - silences.limit()) {
                 giveUpOn(watch);
             }
             if (!watch.waiting.isEmpty() && isDue(watch)) {
@@ -160,7 +169,7 @@ public final class ProofOfLife {
         long nonce = time.stamp();
         Map<Integer, List<String>> neighboursBySite = new LinkedHashMap<>();
         for (Watch watch : wanted) {
-            Resource resource = watch.stock.resource;
+            Resource resource = watch.state.resource();
             List<String> neighbours = neighboursBySite.computeIfAbsent(resource.from(), site -> new ArrayList<>());
             if (resource.kind() == Resource.Kind.LINK) {
                 neighbours.add(estate.site(resource.to()).name());
@@ -195,14 +204,14 @@ public final class ProofOfLife {
 
     /** A silent site stays among the sites, where its many silent links cannot delay the news of its return. */
     private static Patrol patrolOf(Watch watch) {
-        if (watch.stock.resource.kind() == Resource.Kind.COMPUTE) {
+        if (watch.state.resource().kind() == Resource.Kind.COMPUTE) {
             return Patrol.SITES;
         }
         return watch.silentSince == Timeline.NEVER ? Patrol.LINKS : Patrol.SILENT;
     }
 
     private boolean isDue(Watch watch) {
-        return time.now() - watch.sentNonce >= probePeriod(watch) && inService(watch.stock.resource);
+        return time.now() - watch.sentNonce >= probePeriod(watch) && inService(watch.state.resource());
     }
 
     private void timeEcho(Watch watch, long roundTrip) {
@@ -234,28 +243,26 @@ public final class ProofOfLife {
     }
 
     private void giveUpOn(Watch watch) {
-        if (watch.stock.reachable) {
-            watch.stock.reachable = false;
-            timeouts.siteOrLinkFellSilent();
+        if (watch.state.reachable()) {
+            watch.state.setReachable(false);
+            silences.siteOrLinkFellSilent();
         }
         while (!watch.waiting.isEmpty()) {
-            listener.failed(watch.waiting.remove(), watch.stock);
+            listener.failed(watch.waiting.remove(), watch.state);
         }
     }
 
     private long probePeriod(Watch watch) {
         if (watch.silentSince != Timeline.NEVER) {
-            return timeouts.silenceLimit() / 3;
+            return silences.limit() / 3;
         }
-        return watch.stock.owned && watch.stock.resource.kind() == Resource.Kind.COMPUTE ? OWN_SITE_REFRESH : REFRESH;
+        return watch.state.owned && watch.state.resource().kind() == Resource.Kind.COMPUTE ? OWN_SITE_REFRESH : REFRESH;
     }
 
     private boolean inService(Resource resource) {
-        return switch (resource.kind()) {
-            case COMPUTE -> states.estate().site(resource.from()).state() != Site.State.RETIRED;
-            case LINK -> resource.capacity() > 0;
-            case QUOTA -> false;
-        };
+        return resource.kind() == Resource.Kind.LINK
+                ? resource.capacity() > 0
+                : states.estate().site(resource.from()).state() != Site.State.RETIRED;
     }
 
     private void want(Watch watch) {
@@ -271,9 +278,19 @@ public final class ProofOfLife {
     }
 
     private Watch watch(int resource) {
-        while (watches.size() <= resource) {
-            watches.add(new Watch(states.get(watches.size())));
+        watchNewResources();
+        return byResource[resource];
+    }
+
+    private void watchNewResources() {
+        List<ResourceState> all = states.sitesAndLinks();
+        if (byResource.length < states.count()) {
+            byResource = Arrays.copyOf(byResource, states.count());
         }
-        return watches.get(resource);
+        while (watches.size() < all.size()) {
+            Watch watch = new Watch(all.get(watches.size()));
+            watches.add(watch);
+            byResource[watch.state.index] = watch;
+        }
     }
 }

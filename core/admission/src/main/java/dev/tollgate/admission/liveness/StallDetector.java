@@ -1,11 +1,13 @@
 package dev.tollgate.admission.liveness;
 
-import dev.tollgate.admission.scheduling.TimeoutPolicy;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Tells others' silence from this leader's own deafness, so that a busy leader calls no healthy site unreachable. */
 public final class StallDetector {
@@ -19,7 +21,11 @@ public final class StallDetector {
 
     private final Timeline time;
     private final ResourceStates states;
-    private final TimeoutPolicy timeouts;
+    private final Silences silences;
+
+    /** By silent resource. */
+    private final Map<Integer, Integer> silentReviews = new HashMap<>();
+
     private long reviewedAt;
     private long stalledAt = Timeline.LONG_AGO;
     private int promptEchoes;
@@ -28,12 +34,12 @@ public final class StallDetector {
     public StallDetector(LeaderContext context) {
         time = context.time();
         states = context.states();
-        timeouts = context.timeouts();
+        silences = context.silences();
         reviewedAt = time.now();
     }
 
     void heard(long roundTrip) {
-        if (roundTrip > timeouts.silenceLimit()) {
+        if (roundTrip > silences.limit()) {
             lateEchoes++;
         } else {
             promptEchoes++;
@@ -50,10 +56,12 @@ public final class StallDetector {
         }
         for (int resource = 0; resource < states.count(); resource++) {
             ResourceState state = states.get(resource);
-            if (state.reachable && !state.ownerSilent) {
-                state.silentReviews = 0;
+            if (state.reachable() && !state.ownerSilent()) {
+                if (!silentReviews.isEmpty()) {
+                    silentReviews.remove(resource);
+                }
             } else if (promptEchoes > lateEchoes) {
-                state.silentReviews++;
+                silentReviews.merge(resource, 1, Integer::sum);
             }
         }
         reviewedAt = time.now();
@@ -67,7 +75,8 @@ public final class StallDetector {
         return stalled
                 && (unreachable.blockedBy().isEmpty()
                         || unreachable.blockedBy().stream()
-                                .anyMatch(blocker ->
-                                        states.named(blocker.resource()).silentReviews < REVIEWS_UNTIL_DOWN));
+                                .anyMatch(
+                                        blocker -> silentReviews.getOrDefault(states.named(blocker.resource()).index, 0)
+                                                < REVIEWS_UNTIL_DOWN));
     }
 }

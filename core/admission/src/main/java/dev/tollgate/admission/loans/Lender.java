@@ -1,233 +1,252 @@
 package dev.tollgate.admission.loans;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.admission.Message;
-import dev.tollgate.admission.cells.PeerCell;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
-import dev.tollgate.ledger.Loans;
-import dev.tollgate.ledger.Terms;
-import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.LoanRule;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's side of loans. It acts on what each borrower last said that it needs, so a lost or repeated message
- * changes nothing.
+ * Shares this cell's resources out among its {@link LentLoan}s. It acts on what each borrower last said that it needs, so
+ * a lost or repeated message changes nothing.
  */
-public final class Lender {
+final class Lender {
     /** All floats together are about this share of what is free, and so shrink to nothing as a resource fills. */
     private static final double FLOAT_SHARE = 0.2;
+
     /** A float below this share of the capacity is not worth its records. */
     private static final double LEAST_FLOAT = 0.0005;
 
     private static final double LEAST_TOP_UP = 0.03;
 
     private final ResourceStates states;
-    private final LoanCounters counters;
-    private final List<PeerCell> peers;
-    private final LentTerms terms;
+    private final List<LentLoan> loans;
     private final StandingLoans standing;
 
-    public Lender(LeaderContext context, List<PeerCell> peers) {
+    /** By resource, the loans whose need is not met, longest waiting first. */
+    private final Map<Integer, List<LentLoan>> queues = new HashMap<>();
+
+    /** By line, as each resource was last settled: what a borrower may keep idle, and should hold of a quota. */
+    private long[] allowances = {};
+
+    private long[] standingLevels = {};
+
+    private int[] draining = {};
+    private @Nullable LedgerView drainingIn;
+
+    Lender(LeaderContext context, List<LentLoan> loans) {
         states = context.states();
-        counters = new LoanCounters(context);
-        this.peers = peers;
-        terms = new LentTerms(context);
+        this.loans = loans;
         standing = new StandingLoans(context);
-        Arrays.stream(owned()).forEach(resource -> recountUse(states.get(resource)));
     }
 
-    /** The peer's news has just replaced {@code earlier}. */
-    public void hear(PeerCell peer, Message.Demand demand, Message.@Nullable Gossip earlier) {
-        terms.hear(peer, demand.term());
-        int[] owned = owned();
-        Message.Demand before = earlier == null ? null : earlier.asBorrower();
-        for (int line = 0; line < Math.min(owned.length, demand.need().length); line++) {
-            ResourceState state = states.get(owned[line]);
-            // A deposed leader can hear of the return of what only its successor has lent.
-            long returned =
-                    Math.min(demand.returned()[line], states.books().loans().lent(state.index, peer.cell));
-            counters.raiseReturned(state, peer, returned);
-            if (before == null
-                    || line >= before.need().length
-                    || before.need()[line] != demand.need()[line]
-                    || before.warm()[line] != demand.warm()[line]) {
-                states.touch(state);
-            }
-        }
-        counters.raiseLongestLease(states.cell(), peer.cell, peer, demand.longestLeaseS());
+    void takeUpEstate() {
+        allowances = Arrays.copyOf(allowances, states.ownedBy(states.cell()).length);
+        standingLevels = Arrays.copyOf(standingLevels, allowances.length);
     }
 
-    public void fellSilent() {
-        Arrays.stream(owned()).forEach(resource -> states.touch(states.get(resource)));
-    }
-
-    /** Takes back what nobody can be using any more. Returns whether lease time must run for what is still out. */
-    public boolean sweep(PeerCell peer) {
+    void sweep() {
         standing.sweep();
-        boolean mayLapse = terms.sweep(peer);
-        return (states.books().fenced(peer.cell) && reclaim(peer)) || mayLapse;
     }
 
-    /** A fence also frees the standing shares, and the loans of a cell that never asked for a term. */
-    private boolean reclaim(PeerCell fenced) {
-        boolean anyOut = false;
-        boolean due = states.books().reclaimable(fenced.cell);
-        for (int resource : owned()) {
-            if (due) {
-                counters.raiseReturned(
-                        states.get(resource), fenced, states.ahead().lent(resource, fenced.cell));
+    void recount(ResourceState resource) {
+        long lent = 0;
+        long used = resource.withheld();
+        long stranded = 0;
+        for (LentLoan loan : loans) {
+            lent += loan.outstanding(resource);
+            used += loan.use(resource);
+            stranded += loan.state().followsNeed() ? 0 : loan.outstanding(resource);
+        }
+        resource.setLent(lent, used, stranded);
+    }
+
+    /** Meets needs, then recalls idle loans if some are left, or else lends ahead of need. */
+    void lend(ResourceState resource) {
+        List<LentLoan> queue = meetNeeds(resource);
+        if (inShortage(resource)) {
+            for (LentLoan loan : loans) {
+                if (loan.outstanding(resource) > loan.use(resource) || queue.contains(loan)) {
+                    loan.peer.hurry();
+                }
             }
-            anyOut |= states.ahead().outstanding(resource, fenced.cell) > 0;
-        }
-        return anyOut;
-    }
-
-    public void recountUse(ResourceState state) {
-        long used = state.withheld;
-        for (PeerCell peer : peers) {
-            used += use(state, peer);
-        }
-        state.usedByOthers = used;
-    }
-
-    /** Meets needs, then recalls idle loans if some are left, or else tops up floats. */
-    public void lend(ResourceState state) {
-        List<PeerCell> queue = state.unmetBorrowers;
-        for (PeerCell peer : peers) {
-            if (unmet(state, peer) > 0 && !queue.contains(peer)) {
-                queue.add(peer);
+        } else if (!states.poolsOf(resource).isEmpty()) {
+            for (LentLoan loan : loans) {
+                grant(resource, loan, backedByPools(resource, loan) - loan.outstanding(resource));
             }
+        } else {
+            topUpFloats(resource);
+            topUpStandingLoans(resource);
         }
-        queue.forEach(peer -> grant(state, peer, unmet(state, peer)));
-        queue.removeIf(peer -> unmet(state, peer) <= 0);
-        recountUse(state);
-        long allowance = allowance(state);
-        for (PeerCell peer : peers) {
-            long idle = outstanding(state, peer) - use(state, peer);
-            if (inShortage(state)) {
-                peer.urgent |= idle > 0 || queue.contains(peer);
-            } else if (idle < allowance / 2 && warm(state, peer)) {
-                grant(state, peer, allowance - idle);
-            }
-        }
-        if (hasStandingLoans(state) && !inShortage(state)) {
-            topUpStandingLoans(state);
+        allowances[resource.line] = allowance(resource);
+        standingLevels[resource.line] = standingLevel(resource);
+        List<ResourceState> pools = states.poolsOf(resource);
+        if (!pools.isEmpty()) {
+            allowances[pools.get(0).line] = allowances[resource.line];
         }
     }
 
-    public Message.Offer offerTo(PeerCell peer) {
-        int[] owned = owned();
-        Loans committed = states.books().loans();
-        long[] lent = new long[owned.length];
-        long[] usedByOthers = new long[owned.length];
-        long[] allowance = new long[owned.length];
-        long[] levels = new long[owned.length];
-        for (int line = 0; line < owned.length; line++) {
-            ResourceState state = states.get(owned[line]);
-            long ownUse =
-                    state.reserved + state.earmarked + Math.min(state.lacking + state.held, Math.max(0, state.spare()));
-            lent[line] = committed.lent(state.index, peer.cell);
-            usedByOthers[line] = ownUse + state.usedByOthers - use(state, peer);
-            allowance[line] = allowance(state);
-            levels[line] = hasStandingLoans(state) ? standingLevel(state) : 0;
+    Message.Offer offerTo(LentLoan loan) {
+        ResourceState[] resources = loan.resources();
+        LedgerView ledger = states.ledger();
+        long[] lent = new long[resources.length];
+        long[] usedByOthers = new long[resources.length];
+
+        boolean anyStanding = false;
+        for (ResourceState resource : resources) {
+            long wanted = Math.min(resource.lacking() + resource.held(), Math.max(0, resource.spare()));
+            long ownUse = resource.reserved() + resource.earmarked() + wanted;
+            lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
+            usedByOthers[resource.line] = ownUse + resource.usedByOthers() - loan.use(resource);
+
+            anyStanding |= standingLevels[resource.line] > 0;
         }
-        int[] draining = IntStream.range(0, owned.length)
-                .filter(line -> states.books().draining(owned[line]))
-                .toArray();
         return new Message.Offer(
                 lent,
                 usedByOthers,
-                allowance,
-                committed.longestLeaseS(states.cell(), peer.cell),
-                draining.length == 0 ? null : draining,
-                Arrays.stream(levels).anyMatch(level -> level > 0) ? levels : null,
-                terms.grantTo(peer));
+                allowances.clone(),
+                drainingLines(ledger),
+                anyStanding ? standingLevels.clone() : null,
+                loan.grant());
     }
 
-    private boolean hasStandingLoans(ResourceState state) {
-        return !states.estate().isLifted(state.index)
-                && Terms.standingShare(state.resource) > 0
-                && states.estate().hasLevel(FeatureLevel.ONE);
+    /** Null for none. They are the same in the offers to all borrowers, until the next commit. */
+    @SuppressWarnings("ReferenceEquality")
+    private int @Nullable [] drainingLines(LedgerView ledger) {
+        if (drainingIn != ledger) {
+            drainingIn = ledger;
+            draining = new int[0];
+            for (ResourceState resource : states.ownedBy(states.cell())) {
+                if (ledger.draining(resource.index)) {
+                    draining = Arrays.copyOf(draining, draining.length + 1);
+                    draining[draining.length - 1] = resource.line;
+                }
+            }
+        }
+        return draining.length == 0 ? null : draining;
+    }
+
+    /** Returns those that are still short. */
+    private List<LentLoan> meetNeeds(ResourceState resource) {
+        if (queues.isEmpty() && needsAreMet(resource)) {
+            return List.of();
+        }
+        List<LentLoan> queue = requireNonNullElse(queues.remove(resource.index), new ArrayList<>(0));
+        for (LentLoan loan : loans) {
+            if (unmet(resource, loan) > 0 && !queue.contains(loan)) {
+                queue.add(loan);
+            }
+        }
+        queue.forEach(loan -> grant(resource, loan, unmet(resource, loan)));
+        queue.removeIf(loan -> unmet(resource, loan) <= 0);
+        if (!queue.isEmpty()) {
+            queues.put(resource.index, queue);
+        }
+        return queue;
+    }
+
+    private boolean needsAreMet(ResourceState resource) {
+        for (LentLoan loan : loans) {
+            if (unmet(resource, loan) > 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long unmet(ResourceState resource, LentLoan loan) {
+        long need = loan.need(resource);
+        long wanted = states.poolsOf(resource).isEmpty() ? need : Math.min(need, backedByPools(resource, loan));
+        return wanted - loan.outstanding(resource);
+    }
+
+    /**
+     * How much of a site matches what the borrower holds of its pools. With more, one cell could get the pool and another
+     * the site, or a lost cell keep the cores behind a guarantee. It is just the need where there are no pools.
+     */
+    private long backedByPools(ResourceState site, LentLoan loan) {
+        long backed = loan.need(site);
+        for (ResourceState pool : states.poolsOf(site)) {
+            backed += loan.outstanding(pool) - loan.need(pool);
+        }
+        return backed;
+    }
+
+    private void topUpFloats(ResourceState resource) {
+        long allowance = allowance(resource);
+        for (LentLoan loan : loans) {
+            long idle = loan.outstanding(resource) - loan.use(resource);
+            if (idle < allowance / 2 && loan.isWarm(resource)) {
+                grant(resource, loan, allowance - idle);
+            }
+        }
     }
 
     /** A small gap is not worth its records while the level moves with other cells' use. */
     private void topUpStandingLoans(ResourceState quota) {
         long level = standingLevel(quota);
-        for (PeerCell peer : peers) {
-            long gap = level - outstanding(quota, peer);
-            if (demand(quota, peer) != null && (gap > level * LEAST_TOP_UP || quota.used() == 0)) {
-                grant(quota, peer, Math.min(gap, quota.holding() - standing.keptBack(quota)));
+        for (LentLoan loan : loans) {
+            long gap = level - loan.outstanding(quota);
+            if (level > 0 && loan.follows(quota) && (gap > level * LEAST_TOP_UP || quota.used() == 0)) {
+                grant(quota, loan, Math.min(gap, quota.holding() - standing.keptBack(quota)));
             }
         }
     }
 
     private long standingLevel(ResourceState quota) {
-        long[] wants = peers.stream()
-                .filter(peer -> demand(quota, peer) != null)
-                .mapToLong(peer ->
-                        outstanding(quota, peer) + unmet(quota, peer) + (warm(quota, peer) ? allowance(quota) : 0))
-                .toArray();
-        long outOfReach = peers.stream()
-                .filter(peer -> demand(quota, peer) == null)
-                .mapToLong(peer -> outstanding(quota, peer))
-                .sum();
-        return standing.level(quota, wants, outOfReach);
+        if (quota.rule != LoanRule.QUOTA || states.estate().isLifted(quota.index)) {
+            return 0;
+        }
+        long[] wants = new long[loans.size()];
+        int following = 0;
+        long outOfReach = 0;
+        for (LentLoan loan : loans) {
+            if (loan.follows(quota)) {
+                wants[following++] = loan.need(quota) + (loan.isWarm(quota) ? allowance(quota) : 0);
+            } else {
+                outOfReach += loan.outstanding(quota);
+            }
+        }
+        return standing.level(quota, Arrays.copyOf(wants, following), outOfReach);
     }
 
-    private void grant(ResourceState state, PeerCell peer, long wanted) {
-        long amount = Math.min(wanted, state.spare() - state.lacking - state.held);
+    private void grant(ResourceState resource, LentLoan loan, long wanted) {
+        long amount = Math.min(wanted, resource.spare() - resource.lacking() - resource.held());
         if (amount > 0) {
-            counters.raiseLent(state, peer, states.ahead().lent(state.index, peer.cell) + amount);
+            loan.lend(resource, amount);
         }
     }
 
-    private boolean inShortage(ResourceState state) {
-        return state.lacking > 0 || !state.unmetBorrowers.isEmpty();
+    private boolean inShortage(ResourceState resource) {
+        return resource.lacking() > 0 || (!queues.isEmpty() && queues.containsKey(resource.index));
     }
 
-    private long allowance(ResourceState state) {
-        if (states.estate().isLifted(state.index)) {
-            return 0; // If the quota came back, a query that was planned without it would pass on that loan.
+    /** The most that each borrower may keep idle. A site and its shared pool have the same. */
+    private long allowance(ResourceState resource) {
+        List<ResourceState> pools = states.poolsOf(resource);
+        if (!pools.isEmpty()) {
+            return allowance(pools.get(0));
         }
-        long share = (long) (FLOAT_SHARE * state.free() / peers.size());
-        return inShortage(state) || share < LEAST_FLOAT * state.capacity() ? 0 : share;
+        return resource.rule == LoanRule.SHARED_POOL
+                ? Math.min(floatOf(resource), floatOf(states.siteOf(resource)))
+                : floatOf(resource);
     }
 
-    /** All that a silent cell holds counts as used, since none of it can be recalled. */
-    private long use(ResourceState state, PeerCell peer) {
-        Message.Demand demand = demand(state, peer);
-        long outstanding = outstanding(state, peer);
-        return demand == null ? outstanding : Math.min(outstanding, demand.need()[state.line]);
-    }
-
-    private long unmet(ResourceState state, PeerCell peer) {
-        Message.Demand demand = demand(state, peer);
-        return demand == null ? 0 : demand.need()[state.line] - outstanding(state, peer);
-    }
-
-    private boolean warm(ResourceState state, PeerCell peer) {
-        Message.Demand demand = demand(state, peer);
-        return demand != null && demand.warm()[state.line];
-    }
-
-    private Message.@Nullable Demand demand(ResourceState state, PeerCell peer) {
-        Message.Gossip gossip = peer.current();
-        return gossip == null
-                        || terms.lapsed(peer)
-                        || state.line >= gossip.asBorrower().need().length
-                ? null
-                : gossip.asBorrower();
-    }
-
-    private long outstanding(ResourceState state, PeerCell peer) {
-        return states.ahead().outstanding(state.index, peer.cell);
-    }
-
-    private int[] owned() {
-        return states.ownedBy(states.cell());
+    /** None of a lifted quota: if it came back, a query that was planned without it would pass on that loan. */
+    private long floatOf(ResourceState resource) {
+        if (!resource.rule.isLentAhead() || states.estate().isLifted(resource.index) || inShortage(resource)) {
+            return 0;
+        }
+        long share = (long) (FLOAT_SHARE * resource.free() / loans.size());
+        return share < LEAST_FLOAT * resource.capacity() ? 0 : share;
     }
 }

@@ -4,18 +4,20 @@ import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
-import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * How much of a quota the owner keeps out with each other cell, used or not. What lies idle at the owner is lost with
- * it, so it keeps only as much as its own cell has needed lately.
+ * it, so it keeps only as much as its own cell has needed lately, or else a least share for the time that it is cut off.
  */
 final class StandingLoans {
     /** The owner remembers its own highest need for between one and two of these. */
     private static final long WINDOW = 15 * Timeline.SECOND;
+
+    /** Two cores, or 2 Mbit/s. */
+    private static final long LEAST_KEPT = 2000;
 
     private final ResourceStates states;
     private final Timeline time;
@@ -32,7 +34,7 @@ final class StandingLoans {
     void sweep() {
         if (time.now() >= windowEndsAt) {
             windowEndsAt = time.now() + WINDOW;
-            earlierPeaks.keySet().forEach(quota -> states.touch(states.get(quota)));
+            earlierPeaks.keySet().forEach(quota -> states.get(quota).touch());
             earlierPeaks = peaks;
             peaks = new HashMap<>();
         }
@@ -43,7 +45,14 @@ final class StandingLoans {
         if (quota.need() > 0) {
             peaks.merge(quota.index, quota.need(), Math::max);
         }
-        return Math.max(peaks.getOrDefault(quota.index, 0L), earlierPeaks.getOrDefault(quota.index, 0L));
+        long peak = Math.max(peaks.getOrDefault(quota.index, 0L), earlierPeaks.getOrDefault(quota.index, 0L));
+        return Math.max(peak, leastKept(quota.capacity(), states.estate().cellCount()));
+    }
+
+    /** An equal part, unless that would cost each of two other cells the half that it could nearly have. */
+    static long leastKept(long capacity, int cells) {
+        long equalPart = capacity / cells;
+        return cells == 3 ? Math.min(equalPart, Math.max(LEAST_KEPT, capacity / 100)) : equalPart;
     }
 
     /**
@@ -52,12 +61,12 @@ final class StandingLoans {
      * @param outOfReach what is out with the other borrowers
      */
     long level(ResourceState quota, long[] wants, long outOfReach) {
-        long left = quota.holding() + quota.onLoan - outOfReach - keptBack(quota);
+        long left = quota.holding() + quota.onLoan() - outOfReach - keptBack(quota);
         long[] rising = wants.clone();
         Arrays.sort(rising);
         for (int count = rising.length; count > 0; count--) {
             if (rising[count - 1] <= left / count) {
-                return Math.min(left / count, Terms.standingShare(quota.resource));
+                return Math.min(left / count, quota.rule.standingShare(quota.resource(), states.estate()));
             }
             left -= rising[count - 1];
         }

@@ -1,25 +1,25 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.cells.GossipExchange;
-import dev.tollgate.admission.cells.PeerCell;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Peer;
+import dev.tollgate.admission.state.Peers;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.CellReport;
+import dev.tollgate.admission.status.LoanOutlook;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
-import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -32,13 +32,15 @@ public final class AdminHandler {
 
     private final LeaderContext context;
     private final ResourceStates states;
-    private final GossipExchange exchange;
+    private final Peers peers;
     private final IntSupplier undecided;
+    private final IntSupplier inLine;
 
-    public AdminHandler(LeaderContext context, GossipExchange exchange, IntSupplier undecided) {
+    public AdminHandler(LeaderContext context, IntSupplier undecided, IntSupplier inLine) {
         this.context = context;
-        this.exchange = exchange;
+        peers = context.peers();
         this.undecided = undecided;
+        this.inLine = inLine;
         states = context.states();
     }
 
@@ -94,7 +96,7 @@ public final class AdminHandler {
     }
 
     private Answer whyNotAmending() {
-        return states.books().fenced(states.cell()) ? new Answer.Gone("This cell is fenced.") : NOT_THE_AMENDER;
+        return peers.isFenced(states.cell()) ? new Answer.Gone("This cell is fenced.") : NOT_THE_AMENDER;
     }
 
     private Amendment amendment() {
@@ -102,17 +104,26 @@ public final class AdminHandler {
     }
 
     private List<String> fencedCells() {
-        return exchange.fencedCells().stream().map(this::cellName).toList();
+        return peers.fencedCells().stream().map(this::cellName).toList();
     }
 
     public void raiseFeatureLevel(int level, Consumer<Answer> reply) {
         ClusterConfig config = states.estate().charter();
         if (config.featureLevel() >= level) {
             sync(reply);
-        } else if (mayAmend() && exchange.allHaveThisVersion()) {
+        } else if (mayAmend() && peers.allHaveThisVersion()) {
             context.proposals().add(new Entry.Amend(amendment().raise(level)), reply, outcome -> synced());
         } else {
             reply.accept(whyNotAmending());
+        }
+    }
+
+    /** The first release's data is opened only after a full stop, so no older node runs once every leader is of this release. */
+    public void leaveLevelZero() {
+        if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)
+                && peers.allSay(
+                        gossip -> gossip.status() != null && gossip.status().bounds() != null)) {
+            raiseFeatureLevel(FeatureLevel.LATEST, answer -> {});
         }
     }
 
@@ -121,28 +132,24 @@ public final class AdminHandler {
         if (cell == Estate.NONE) {
             reply.accept(new Answer.Invalid("cell", "names no cell. The capacity view lists them."));
         } else if (cell == states.cell()
-                || !(exchange.peer(cell).silent || states.books().fenced(cell))) {
+                || !(peers.get(cell).silent() || states.ledger().fenced(cell))) {
             reply.accept(new Answer.Invalid(
                     "cell", "is still answering. Stop all its replicas for good, and then fence it."));
         } else {
-            context.proposals().add(exchange.fence(cell), reply, outcome -> synced());
+            context.proposals().add(peers.fence(cell), reply, outcome -> synced());
         }
     }
 
     /** One cell numbers the versions. Its successor first makes sure that it has the last one, and that no more can come. */
     private boolean mayAmend() {
         List<Integer> earlierCells = IntStream.range(0, states.cell()).boxed().toList();
-        LedgerView view = states.books();
-        if (view.fenced(states.cell()) || !earlierCells.stream().allMatch(view::fenced)) {
+        LedgerView view = states.ledger();
+        if (peers.isFenced(states.cell()) || !earlierCells.stream().allMatch(view::fenced)) {
             return false;
         }
         return earlierCells.isEmpty()
-                || exchange.peers().stream()
-                        .filter(peer -> !view.fenced(peer.cell))
-                        .allMatch(peer -> peer.news != null
-                                && peer.news.fencedCells().containsAll(exchange.fencedCells())
-                                && peer.news.charterVersion()
-                                        <= view.estate().charter().version());
+                || peers.allSay(gossip -> gossip.fencedCells().containsAll(peers.fencedCells())
+                        && gossip.charterVersion() <= states.version());
     }
 
     /** A repeat of an amendment that went through is a success too. */
@@ -160,11 +167,11 @@ public final class AdminHandler {
     }
 
     private Answer synced() {
-        return new Answer.Synced(states.books().lastSeq(), states.estate().charter(), fencedCells());
+        return new Answer.Synced(states.ledger().lastSeq(), states.estate().charter(), fencedCells());
     }
 
     public CellReport cellReport() {
-        LedgerView view = states.books();
+        LedgerView view = states.ledger();
         int count = states.count();
         long[] borrowed = new long[count];
         long[] capacity = new long[count];
@@ -177,13 +184,13 @@ public final class AdminHandler {
             ResourceState state = states.get(resource);
             borrowed[resource] = view.loans().outstanding(resource, view.cell());
             capacity[resource] = state.capacity();
-            price[resource] = state.resource.kind() == Resource.Kind.QUOTA
+            price[resource] = state.resource().kind() == Resource.Kind.QUOTA
                     ? 0
                     : context.pricing().price(resource, states);
-            reachable[resource] = state.reachable;
-            held[resource] = state.held;
-            usedByOthers[resource] = state.usedByOthers;
-            withheld[resource] = state.withheld;
+            reachable[resource] = state.reachable();
+            held[resource] = state.held();
+            usedByOthers[resource] = state.usedByOthers();
+            withheld[resource] = state.withheld();
         }
         return new CellReport(
                 view.cell(),
@@ -191,7 +198,7 @@ public final class AdminHandler {
                 view.tally(),
                 view.liveLeases(),
                 undecided.getAsInt(),
-                exchange.fencedCells(),
+                peers.fencedCells(),
                 view.reserved(),
                 borrowed,
                 capacity,
@@ -201,33 +208,20 @@ public final class AdminHandler {
                 held,
                 usedByOthers,
                 withheld,
-                exchange.peers().stream().map(this::contact).toList(),
-                List.of());
+                peers.all().stream().map(this::contact).toList(),
+                List.of(),
+                (long) inLine.getAsInt());
     }
 
-    private CellReport.Contact contact(PeerCell peer) {
-        long quietMs = (context.time().now() - peer.heardAt) / Timeline.MILLISECOND;
-        Terms.Granted granted = states.books().loans().terms().grantedTo(peer.cell);
-        long termLeftMs =
-                granted == null ? 0 : granted.remainingMs(states.books().clockMs());
-        return new CellReport.Contact(peer.cell, peer.silent, peer.news != null, quietMs, termLeftMs);
+    private CellReport.Contact contact(Peer peer) {
+        long quietMs = (context.time().now() - peer.heardAt()) / Timeline.MILLISECOND;
+        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs);
     }
 
     private List<CapacityView.LoanView> loansOut() {
-        List<CapacityView.LoanView> loans = new ArrayList<>();
-        for (int resource : states.ownedBy(states.cell())) {
-            for (PeerCell peer : exchange.peers()) {
-                long amount = states.books().loans().outstanding(resource, peer.cell);
-                if (amount > 0) {
-                    loans.add(new CapacityView.LoanView(
-                            states.get(resource).resource.name(),
-                            cellName(states.cell()),
-                            cellName(peer.cell),
-                            amount));
-                }
-            }
-        }
-        return loans;
+        return peers.all().stream()
+                .flatMap(peer -> LoanOutlook.lentTo(states.ledger(), peer.cell, peer.silent()).stream())
+                .toList();
     }
 
     private String cellName(int cell) {

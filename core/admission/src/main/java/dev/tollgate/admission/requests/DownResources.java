@@ -1,13 +1,13 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /** Finds the sites and links of a running query that do not answer. */
 final class DownResources {
@@ -20,9 +20,10 @@ final class DownResources {
 
     /** Spares every answer the search through its placement while all is well. */
     void sweep() {
-        anyDown = IntStream.range(0, states.count())
-                .mapToObj(states::get)
-                .anyMatch(state -> !state.reachable || state.healthy == 0);
+        anyDown = false;
+        for (ResourceState state : states.sitesAndLinks()) {
+            anyDown |= !state.reachable() || state.healthy() == 0;
+        }
     }
 
     /** A site whose workers are all gone is down for work, though it still carries traffic. */
@@ -36,7 +37,7 @@ final class DownResources {
             addUnreachable(part.resultRoute(), down);
         }
         placement.reserved().millicores().keySet().stream()
-                .filter(site -> states.named(site).healthy == 0)
+                .filter(site -> states.named(site).healthy() == 0)
                 .forEach(down::add);
         return List.copyOf(down);
     }
@@ -51,7 +52,7 @@ final class DownResources {
     }
 
     private void addIfUnreachable(String resource, Set<String> down) {
-        if (!states.named(resource).reachable) {
+        if (!states.named(resource).reachable()) {
             down.add(resource);
         }
     }

@@ -9,7 +9,7 @@ import java.util.Map;
  * some is left for one that holds little. This is the dynamic threshold of shared switch buffers. Any thread may call it.
  */
 public final class FairShare {
-    private static final int HELD_PER_FREE = 8;
+    static final int HELD_PER_FREE = 8;
 
     private static final class Holding {
         long amount;

@@ -17,6 +17,9 @@ public final class Jurisdiction {
     private static final Answer AWAITING = new Answer.Unavailable(
             "It has just started, and is asking the other cells whether its data is the latest.");
 
+    private static final Answer MIGRATING = new Answer.Unavailable(
+            "Its data is the first release's. It answers once every cell runs this release, or is fenced.");
+
     private final ResourceStates states;
     private final RollbackDetector rollbacks;
 
@@ -26,7 +29,7 @@ public final class Jurisdiction {
     }
 
     public @Nullable Answer obstacle(Request request) {
-        LedgerView view = states.books();
+        LedgerView view = states.ledger();
         if (rollbacks.wentBack()) {
             if (!view.fenced(view.cell())) {
                 return WENT_BACK;
@@ -37,6 +40,12 @@ public final class Jurisdiction {
         if (rollbacks.awaited()) {
             return AWAITING;
         }
+        if (!view.estate().hasLevel(FeatureLevel.OLDEST)
+                && !(request instanceof Request.Sync
+                        || request instanceof Request.Report
+                        || request instanceof Request.Fence)) {
+            return MIGRATING;
+        }
         return request instanceof Request.OfId about ? obstacle(about.id(), view) : null;
     }
 
@@ -45,9 +54,9 @@ public final class Jurisdiction {
         if (!estate.knowsHomeOf(id) || estate.homeOf(id) != view.cell()) {
             String why = "The cell that was asked is not the ID's home in version "
                     + estate.charter().version() + ".";
-            return estate.hasLevel(FeatureLevel.ONE) ? new Answer.Misdirected(why) : new Answer.Unavailable(why);
+            return new Answer.Misdirected(why);
         }
-        if (view.custody().settledSites() < estate.siteCount() && estate.hasLevel(FeatureLevel.ONE)) {
+        if (view.custody().settledSites() < estate.siteCount()) {
             String site = QueryId.siteOf(id);
             if (site != null
                     && QueryId.cellOf(id) == null

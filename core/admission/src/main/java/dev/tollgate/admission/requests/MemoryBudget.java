@@ -1,16 +1,23 @@
 package dev.tollgate.admission.requests;
 
-import dev.tollgate.admission.scheduling.Attempt;
+import dev.tollgate.admission.LeaseMemory;
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the memory of a leader's undecided queries, and shares it fairly among tenants. */
+/** Bounds the memory of a cell's undecided queries and live leases, and shares it fairly among tenants. */
 public final class MemoryBudget {
-    /** Every query counts as at least this, which covers the leader's own notes on it. */
-    private static final long ORDINARY_BYTES = 2 << 10;
+    /** Every undecided query counts as at least this, which covers the leader's own notes on it. */
+    public static final int ORDINARY_BYTES = 2 << 10;
+
+    /** What a leader holds for a lease, apart from its query's and its placement's lists and texts. */
+    private static final long LEASE_BYTES = 1000;
 
     private static final int ORDINARY_QUERIES = 100_000;
     /** For what queries take beyond that. It is counted apart, so that bulky ones shut no ordinary one out. */
@@ -28,36 +35,79 @@ public final class MemoryBudget {
     private final Pool waiting = new Pool();
 
     private final Pool prompt = new Pool();
-    private int bulky;
+    private final LeaseMemory leases;
+    private final IntSupplier replacedLeases;
+    private final Map<String, Long> undecidedBytesOf = new HashMap<>();
+    private long undecidedBytes;
+
+    /** {@code replacedLeases} counts those whose room is still kept. */
+    public MemoryBudget(LeaseMemory leases, IntSupplier replacedLeases) {
+        this.replacedLeases = replacedLeases;
+        this.leases = leases;
+    }
+
+    /** About how much of a replica's heap the lease takes. */
+    public static long leaseBytes(Query query, Placement placement) {
+        Placement.Reserved reserved = placement.reserved();
+        long bytes = LEASE_BYTES + 2 * bytes(query.id()) + bytes(query);
+        for (Placement.Part part : placement.parts()) {
+            bytes += 2 * OBJECT_BYTES
+                    + Long.BYTES
+                            * (long) (part.route().size() + part.resultRoute().size());
+        }
+        return bytes
+                + OBJECT_BYTES * (reserved.millicores().size() + reserved.kbps().size());
+    }
 
     /** False if its tenant has had its share. */
     public boolean tryAdd(Attempt attempt) {
         Pool pool = attempt.mayWait() ? waiting : prompt;
         String tenant = attempt.query.tenant();
-        if (!pool.queries.tryTake(tenant, 1)) {
+        long excess = excess(attempt.query);
+        if (!fitsBesideLeases(attempt, ORDINARY_BYTES + excess) || !pool.queries.tryTake(tenant, 1)) {
             return false;
         }
-        long excess = excess(attempt.query);
         if (excess > 0 && !pool.excessBytes.tryTake(tenant, excess)) {
             pool.queries.giveBack(tenant, 1);
             return false;
         }
-        bulky += excess > 0 ? 1 : 0;
+        attempt.bytes = ORDINARY_BYTES + excess;
+        count(tenant, attempt.bytes);
         return true;
     }
 
     void remove(Attempt attempt) {
         Pool pool = attempt.mayWait() ? waiting : prompt;
         pool.queries.giveBack(attempt.query.tenant(), 1);
-        long excess = bulky == 0 ? 0 : excess(attempt.query);
+        long excess = attempt.bytes - ORDINARY_BYTES;
         if (excess > 0) {
             pool.excessBytes.giveBack(attempt.query.tenant(), excess);
-            bulky--;
         }
+        count(attempt.query.tenant(), -attempt.bytes);
+    }
+
+    /** Replacements have one share between them, so that a tenant that has had its own can still resize. A quote needs none. */
+    private boolean fitsBesideLeases(Attempt attempt, long bytes) {
+        String tenant = attempt.query.tenant();
+        long replacedBytes = LEASE_BYTES * replacedLeases.getAsInt();
+        long held = attempt.query.replaces() != null
+                ? replacedBytes
+                : leases.bytesOf(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
+        long left = leases.freeBytes() - replacedBytes - undecidedBytes - bytes;
+        return (attempt.isQuote ? 0 : held) + bytes <= FairShare.HELD_PER_FREE * left;
+    }
+
+    private void count(String tenant, long bytes) {
+        undecidedBytes += bytes;
+        undecidedBytesOf.merge(tenant, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 
     private static long excess(Query query) {
-        long bytes = bytes(query.tenant()) + bytes(query.computeSites());
+        return Math.max(0, bytes(query) - ORDINARY_BYTES);
+    }
+
+    private static long bytes(Query query) {
+        long bytes = bytes(query.tenant()) + bytes(query.replaces()) + bytes(query.computeSites());
         for (Map.Entry<String, String> label : query.labels().entrySet()) {
             bytes += OBJECT_BYTES + bytes(label.getKey()) + bytes(label.getValue());
         }
@@ -65,7 +115,7 @@ public final class MemoryBudget {
             bytes += OBJECT_BYTES + bytes(input.name()) + bytes(input.group());
             bytes += bytes(input.sites()) + bytes(input.allowedSites());
         }
-        return Math.max(0, bytes - ORDINARY_BYTES);
+        return bytes;
     }
 
     private static long bytes(@Nullable List<String> names) {

@@ -3,17 +3,16 @@ package dev.tollgate.admission.requests;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.cells.GossipExchange;
-import dev.tollgate.admission.cells.PeerCell;
-import dev.tollgate.admission.loans.BorrowedTerms;
+import dev.tollgate.admission.loans.BorrowedLoan;
+import dev.tollgate.admission.loans.CellLoans;
 import dev.tollgate.admission.state.LeaderContext;
-import dev.tollgate.admission.state.LiveLeases;
+import dev.tollgate.admission.state.Pins;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot.HeldLease;
@@ -21,7 +20,6 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Resource;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,32 +58,31 @@ public final class Promises {
     private final LeaderContext context;
     private final ResourceStates states;
     private final Timeline time;
-    private final GossipExchange exchange;
-    private final BorrowedTerms terms;
+    private final CellLoans loans;
     private final DownResources down;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
-    public Promises(LeaderContext context, GossipExchange exchange) {
+    public Promises(LeaderContext context, CellLoans loans) {
         this.context = context;
-        this.exchange = exchange;
+        this.loans = loans;
         states = context.states();
         time = context.time();
         down = new DownResources(context);
-        terms = exchange.borrowedTerms();
+
         // Deferred, since the leases that a write-off ended are forgotten only after its outcome is told.
-        terms.listen(() -> time.at(time.now(), this::wake));
+        loans.listen(() -> time.at(time.now(), this::wake));
     }
 
     public Consumer<Answer> guarding(Request request, Consumer<Answer> reply) {
         return answer -> {
-            if (answer instanceof Answer.Recorded recorded && recorded.record().mayRun()) {
+            if (answer instanceof Answer.Recorded recorded && recorded.record().held()) {
                 promise(request, recorded.record(), reply);
             } else if (answer instanceof Answer.Conflict conflict
-                    && conflict.record().mayRun()) {
+                    && conflict.record().held()) {
                 HeldLease lease = leaseOf(conflict.record());
                 double safeS = safeS(lease, time.now());
                 reply.accept(
-                        safeS > 0 || LiveLeases.isLong(lease)
+                        safeS > 0 || Pins.mayBeNeededBy(lease)
                                 ? new Answer.Conflict(limited(conflict.record(), safeS))
                                 : NO_TERM);
             } else {
@@ -99,7 +96,7 @@ public final class Promises {
     }
 
     public void resign() {
-        waiters.forEach(waiter -> waiter.reply.accept(Leader.RESIGNED));
+        waiters.forEach(waiter -> waiter.reply.accept(Answer.RESIGNED));
         waiters.clear();
     }
 
@@ -107,14 +104,14 @@ public final class Promises {
         HeldLease lease = leaseOf(record);
         double safeS = safeS(lease, time.now());
         if (safeS >= NEAR_ENOUGH * remainingS(record)
-                || (safeS > 0 && ownersOf(lease).stream().anyMatch(owner -> owner.silent))) {
+                || (safeS > 0 && loansOf(lease).stream().anyMatch(BorrowedLoan::ownerIsSilent))) {
             reply.accept(new Answer.Recorded(limited(record, safeS)));
             return;
         }
         Waiter waiter = new Waiter(request, record, lease, reply);
         waiters.add(waiter);
         waiter.timeout = time.timeout(time.now() + LONGEST_WAIT, () -> finish(waiter));
-        ownersOf(lease).forEach(owner -> terms.hurry(owner, waiter.since));
+        loansOf(lease).forEach(loan -> loan.askForTermAfter(waiter.since));
     }
 
     private void wake() {
@@ -131,7 +128,7 @@ public final class Promises {
         waiters.remove(waiter);
         waiter.timeout.cancel();
         String id = waiter.lease.id();
-        boolean pins = LiveLeases.isLong(waiter.lease) && allGranted(waiter);
+        boolean pins = Pins.mayBeNeededBy(waiter.lease) && allGranted(waiter);
         if (pins || context.leases().find(id) == null) {
             Entry entry = pins ? new Entry.Pin(id, waiter.lease.deadlineMs()) : new Entry.Read(id);
             // A replay forgets IDs that have ended.
@@ -150,43 +147,36 @@ public final class Promises {
     /** Whoever would be promised nothing does better to ask again. Only a long lease's end is too far off to wait for. */
     private Answer answer(Waiter waiter, QueryRecord record) {
         boolean renews = waiter.request instanceof Request.Renew;
-        if (!record.mayRun()) {
+        if (!record.held()) {
             return renews ? new Answer.Conflict(record) : new Answer.Recorded(record);
         }
         HeldLease lease = leaseOf(record);
         double safeS = safeS(lease, waiter.since);
-        return safeS <= 0 && (renews || !LiveLeases.isLong(lease))
+        return safeS <= 0 && (renews || !Pins.mayBeNeededBy(lease))
                 ? NO_TERM
                 : new Answer.Recorded(limited(record, safeS));
     }
 
     private boolean allGranted(Waiter waiter) {
-        return ownersOf(waiter.lease).stream()
-                .allMatch(owner -> owner.termGranted != null && owner.termGranted.stamp() > waiter.since);
+        return loansOf(waiter.lease).stream().allMatch(loan -> loan.hasTermFromAfter(waiter.since));
     }
 
     /** For how long from then the lease's loans are sure not to lapse. The holder counts from earlier still. */
     private double safeS(HeldLease lease, long from) {
         double safeS = Double.POSITIVE_INFINITY;
         for (int index : lease.claims().resources()) {
-            Resource resource = states.get(index).resource;
-            if (resource.owner() != states.cell() && terms.inUse()) {
-                double termS =
-                        (terms.safeUntil(lease, exchange.peer(resource.owner())) - from) / (double) Timeline.SECOND;
-                boolean onShare = lease.onShare() && resource.isTenantQuota();
+            Resource resource = states.get(index).resource();
+            if (resource.owner() != states.cell()) {
+                double termS = (loans.from(resource.owner()).safeUntil(lease) - from) / (double) Timeline.SECOND;
+                boolean onShare = lease.onShare() && states.get(index).rule == LoanRule.QUOTA;
                 safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
             }
         }
         return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);
     }
 
-    private List<PeerCell> ownersOf(HeldLease lease) {
-        return Arrays.stream(lease.claims().resources())
-                .map(resource -> states.get(resource).resource.owner())
-                .filter(owner -> owner != states.cell())
-                .distinct()
-                .mapToObj(exchange::peer)
-                .toList();
+    private List<BorrowedLoan> loansOf(HeldLease lease) {
+        return loans.behind(lease.claims());
     }
 
     private QueryRecord limited(QueryRecord record, double safeS) {

@@ -1,8 +1,7 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
-import dev.tollgate.admission.scheduling.Attempt;
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.scheduling.Pipeline;
 import dev.tollgate.admission.scheduling.Takeovers;
 import dev.tollgate.admission.state.LeaderContext;
@@ -31,18 +30,20 @@ public final class QueryHandler implements Pipeline.Listener {
     private static final long SURELY_DECIDED_MS = 5000;
 
     private static final Answer OVER_ITS_SHARE =
-            new Answer.Overloaded("This tenant's undecided queries have their share of the cell's memory.");
+            new Answer.Overloaded("This tenant's leases and undecided queries have their share of the cell's memory.");
 
     private final LeaderContext context;
     private final Decisions decisions;
     private final Pipeline pipeline;
     private final Map<String, Attempt> undecided = new LinkedHashMap<>();
     private final Set<Attempt> quotes = new LinkedHashSet<>();
-    private final MemoryBudget memory = new MemoryBudget();
+    private final MemoryBudget memory;
 
     public QueryHandler(LeaderContext context, Decisions decisions) {
         this.context = context;
         this.decisions = decisions;
+        memory = new MemoryBudget(
+                context.outbox().leaseMemory(), () -> context.states().ledger().replacedLeases());
         pipeline = new Pipeline(context, this);
     }
 
@@ -80,7 +81,7 @@ public final class QueryHandler implements Pipeline.Listener {
                 new Entry.Renew(id),
                 id,
                 reply,
-                found -> found.record().mayRun()
+                found -> found.record().held()
                         ? new Answer.Recorded(found.record())
                         : new Answer.Conflict(found.record()));
     }
@@ -99,8 +100,8 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     public void resign() {
-        undecided.values().forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
-        quotes.forEach(attempt -> answerAll(attempt, Leader.RESIGNED));
+        undecided.values().forEach(attempt -> answerAll(attempt, Answer.RESIGNED));
+        quotes.forEach(attempt -> answerAll(attempt, Answer.RESIGNED));
         undecided.clear();
         quotes.clear();
     }
@@ -136,12 +137,12 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     private @Nullable Answer obstacle(Query query) {
-        LedgerView view = context.states().books();
+        LedgerView view = context.states().ledger();
         if (view.fenced(view.cell())) {
             return new Answer.Gone("This ID's cell is fenced. Use an ID with the @SITE of another cell.");
         }
         if (pipeline.isOverloaded(query.tenant())) {
-            return Leader.OVERLOADED;
+            return Answer.OVERLOADED;
         }
         try {
             view.estate().checkSites(query);

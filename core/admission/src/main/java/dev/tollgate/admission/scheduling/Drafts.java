@@ -1,5 +1,6 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;

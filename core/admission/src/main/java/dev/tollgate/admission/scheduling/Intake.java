@@ -2,6 +2,7 @@ package dev.tollgate.admission.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

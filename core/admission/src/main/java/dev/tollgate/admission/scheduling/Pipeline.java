@@ -1,22 +1,21 @@
 package dev.tollgate.admission.scheduling;
 
-import static dev.tollgate.admission.scheduling.Attempt.State.COMMITTING;
-import static dev.tollgate.admission.scheduling.Attempt.State.DONE;
-import static dev.tollgate.admission.scheduling.Attempt.State.PLANNING;
-import static dev.tollgate.admission.scheduling.Attempt.State.SECURING;
-import static dev.tollgate.admission.scheduling.Attempt.State.WAITING;
+import static dev.tollgate.admission.attempts.Attempt.State.COMMITTING;
+import static dev.tollgate.admission.attempts.Attempt.State.DONE;
+import static dev.tollgate.admission.attempts.Attempt.State.PLANNING;
+import static dev.tollgate.admission.attempts.Attempt.State.SECURING;
+import static dev.tollgate.admission.attempts.Attempt.State.WAITING;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.attempts.Booking;
 import dev.tollgate.admission.liveness.ProofOfLife;
 import dev.tollgate.admission.liveness.StallDetector;
-import dev.tollgate.admission.loans.Earmarks;
+import dev.tollgate.admission.state.GuardedPricing;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
-import dev.tollgate.admission.waiting.CheaperLater;
-import dev.tollgate.admission.waiting.Holds;
 import dev.tollgate.admission.waiting.WaitingRoom;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
@@ -79,10 +78,7 @@ public final class Pipeline implements Booking.Listener {
     private final Intake intake;
     private final TenantPlanner tenants;
     private final Drafts drafts;
-    private final RunningQueries running;
-    private final Holds holds;
     private final WaitingRoom waitingRoom;
-    private final CheaperLater cheaperLater;
     private final Earmarks earmarks;
     private final Takeovers takeovers;
     private final StallDetector stalls;
@@ -99,20 +95,16 @@ public final class Pipeline implements Booking.Listener {
         this.listener = listener;
         states = context.states();
         time = context.time();
-        timeouts = context.timeouts();
         pricing = context.pricing();
         intake = new Intake(time);
         tenants = new TenantPlanner(states);
         drafts = new Drafts(context);
-        running = new RunningQueries(time);
-        holds = new Holds(context, running);
-        waitingRoom = new WaitingRoom(context, running, holds, this::timeIsUp);
-        cheaperLater = new CheaperLater(context, running);
+        waitingRoom = new WaitingRoom(context, this::timeIsUp);
+        timeouts = new TimeoutPolicy(context);
         earmarks = new Earmarks(states, time, this);
         takeovers = new Takeovers(context);
         stalls = new StallDetector(context);
         proofs = new ProofOfLife(context, stalls, this);
-        ageDemand();
     }
 
     public void start(Attempt attempt) {
@@ -142,28 +134,25 @@ public final class Pipeline implements Booking.Listener {
 
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
     private void plan(Attempt attempt, @Nullable Plan draft) {
-        Query query = attempt.query;
-        holds.giveBack(attempt);
-        Plan plan = draft != null ? draft : planNow(query, attempt.value);
-        if (plan.verdict() instanceof Verdict.Refuse refuse
-                && !attempt.isQuote
-                && holds.giveWayTo(attempt, refuse.rejection().blockedBy())) {
-            plan = planNow(query, attempt.value);
+        Claims lent = waitingRoom.lentTo(attempt);
+        Plan plan = draft != null && (lent.size() == 0 || draft.verdict() instanceof Verdict.Place)
+                ? draft
+                : states.without(lent, () -> planNow(attempt));
+        if (!attempt.isQuote && !attempt.wasPlanned()) {
+            noteFirstPlan(attempt, plan);
         }
         if (attempt.isQuote) {
             dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
             return;
         }
-        if (!attempt.wasPlanned()) {
-            noteFirstPlan(attempt, plan);
-        }
         if (plan.verdict() instanceof Verdict.Place place) {
+            long savesUntil = timeouts.savesMoneyUntil(attempt);
             Decision.Rejection cheaper =
-                    cheaperLater.worthWaitingFor(attempt, place.admission().placement());
+                    waitingRoom.cheaperBy(savesUntil, attempt, place.admission().placement());
             if (cheaper == null) {
                 book(attempt, place.admission(), plan);
             } else {
-                await(attempt, cheaper, CheaperLater.givesUpAt(attempt));
+                await(attempt, cheaper, savesUntil);
             }
         } else {
             waitOrReject(attempt, ((Verdict.Refuse) plan.verdict()).rejection());
@@ -176,25 +165,25 @@ public final class Pipeline implements Booking.Listener {
         attempt.moveTo(SECURING);
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
+        Claims carried = attempt.query.replaces() == null ? null : takeovers.carried(attempt.query, claims);
         Booking booking = new Booking(
                 attempt,
-                admission,
-                takeovers.onTop(attempt.query, claims),
-                plan.guaranteed(),
+                new Entry.Admit(attempt.query, admission, plan.guaranteed(), carried),
+                takeovers.onTop(attempt.query, claims, carried),
                 provenSince,
                 states.estate());
         attempt.booking = booking;
-        running.add(attempt.query, claims, attempt.expectedS);
+        waitingRoom.booked(attempt, claims);
         timeouts.foundRoom(attempt);
         earmarks.book(booking);
         proofs.require(booking);
+        long timeLeft = timeouts.timeToSecure(attempt);
         if (booking.missing == 0) {
             secured(booking);
         }
         // With less time than a silence takes, it may fail with nothing silent. The last setback is then the cause.
-        long timeLeft = timeouts.timeToSecure(attempt);
         Decision.Rejection cause =
-                timeLeft < timeouts.silenceLimit() && attempt.failedPlans > 0 ? attempt.lastSetback : null;
+                timeLeft < context.silences().limit() && attempt.failedPlans > 0 ? attempt.lastSetback : null;
         booking.timeout = time.timeout(time.now() + timeLeft, () -> timeOut(booking, cause));
     }
 
@@ -207,10 +196,7 @@ public final class Pipeline implements Booking.Listener {
             } else if (booking.open && stillGood(booking)) {
                 booking.open = false;
                 booking.attempt.moveTo(COMMITTING);
-                context.proposals()
-                        .add(
-                                new Entry.Admit(booking.attempt.query, booking.admission, booking.guaranteed),
-                                outcome -> committed(booking, outcome));
+                context.proposals().add(booking.entry, outcome -> committed(booking, outcome));
             }
         }
     }
@@ -233,11 +219,18 @@ public final class Pipeline implements Booking.Listener {
     private void waitOrReject(Attempt attempt, Decision.Rejection refusal) {
         long finalAt = timeouts.finalAt(attempt, refusal);
         if (finalAt > time.now()) {
+            if (timeouts.mayHoldRoom(attempt)) {
+                waitingRoom.holdRoom(
+                        attempt,
+                        refusal,
+                        () -> takeovers.onTop(attempt.query, planNow(attempt).claims(), null));
+            }
             await(attempt, refusal, finalAt);
         } else if (refusal.reason().equals(Reasons.UNREACHABLE) && stalls.doubts(refusal)) {
-            dismiss(attempt, Leader.OVERLOADED);
+            dismiss(attempt, Answer.OVERLOADED);
         } else {
             attempt.moveTo(COMMITTING);
+            waitingRoom.rejected(attempt, refusal);
             pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
             context.proposals()
                     .add(
@@ -248,7 +241,6 @@ public final class Pipeline implements Booking.Listener {
 
     private void await(Attempt attempt, Decision.Rejection refusal, long until) {
         attempt.moveTo(WAITING);
-        attempt.waits++;
         attempt.failedPlans = 0;
         attempt.lastSetback = refusal;
         waitingRoom.add(attempt, refusal, until);
@@ -314,17 +306,14 @@ public final class Pipeline implements Booking.Listener {
 
     /** The ID has its decision, whether from this attempt or from a cancellation. */
     public void finish(Attempt attempt) {
-        if (attempt.waits > 0) {
-            waitingRoom.remove(attempt);
-            holds.giveBack(attempt);
-        }
+        waitingRoom.finished(attempt);
         abandonBooking(attempt);
         attempt.moveTo(DONE);
     }
 
     public void released(Decided ended) {
         Query query = Objects.requireNonNull(ended.query());
-        running.remove(query.id());
+        waitingRoom.released(query.id());
         pricing.released(query, ((Decision.Admission) ended.decision()).placement(), time.nowS());
     }
 
@@ -394,7 +383,7 @@ public final class Pipeline implements Booking.Listener {
             if (draft == null) {
                 left.add(attempt);
             } else {
-                plan(attempt, checked(attempt.query, draft));
+                plan(attempt, draft);
                 intake.planned(attempt, attempt.planningTime);
             }
         }
@@ -418,45 +407,14 @@ public final class Pipeline implements Booking.Listener {
         waitersRestUntil = time.now() + (took < Intake.TURN ? 0 : REST_PER_PLANNING_TIME * took);
     }
 
-    private Plan planNow(Query query, double threshold) {
-        return takeovers.plan(query, () -> checked(query, tenants.plan(query, threshold, pricing::plan)));
-    }
-
-    /** Adds what the planner does not see: quotas, and cells that do not answer. */
-    private Plan checked(Query query, Plan draft) {
-        Decision.Rejection refusal;
-        if (draft.verdict() instanceof Verdict.Refuse refuse) {
-            refusal = Refusals.blameSilentOwner(
-                    query, Refusals.blameCoreQuota(query, refuse.rejection(), states), states);
-        } else {
-            refusal = Refusals.overQuota(query, draft.claims(), states);
-        }
-        return refusal == null ? draft : Plan.refusing(refusal);
+    private Plan planNow(Attempt attempt) {
+        Query query = attempt.query;
+        return takeovers.plan(query, () -> tenants.plan(query, attempt.value, pricing::plan));
     }
 
     private void noteFirstPlan(Attempt attempt, Plan plan) {
         attempt.deadline = timeouts.deadlineOf(attempt);
         pricing.planned(attempt.query, attempt.value, plan.verdict(), time.nowS());
-        Claims claims = plan.claims();
-        for (int claim = 0; claim < claims.size(); claim++) {
-            states.get(claims.resources()[claim]).demand.add(attempt.value, claims.amounts()[claim], attempt.expectedS);
-        }
-        if (plan.verdict() instanceof Verdict.Refuse refuse
-                && refuse.rejection().retryable()
-                && !attempt.mayWait()) {
-            for (Decision.Blocker blocker : refuse.rejection().blockedBy()) {
-                states.named(blocker.resource()).demand.add(attempt.value, blocker.needed(), attempt.expectedS);
-            }
-        }
-    }
-
-    private void ageDemand() {
-        time.at(time.now() + Timeline.SECOND, () -> {
-            for (int resource = 0; resource < states.count(); resource++) {
-                states.get(resource).demand.age();
-            }
-            ageDemand();
-        });
     }
 
     private boolean stillGood(Booking booking) {
@@ -477,7 +435,7 @@ public final class Pipeline implements Booking.Listener {
 
     private void abandonBooking(Attempt attempt) {
         if (attempt.booking != null) {
-            running.remove(attempt.query.id());
+            waitingRoom.released(attempt.query.id());
             dropBooking(attempt);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.attempts.Booking;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
@@ -20,8 +21,8 @@ final class Refusals {
         for (int claim = 0; claim < claims.size(); claim++) {
             ResourceState state = states.get(claims.resources()[claim]);
             long needed = claims.amounts()[claim];
-            if (state.resource.kind() == Resource.Kind.QUOTA && needed > state.free()) {
-                return needed <= state.capacity() || state.resource.isPool()
+            if (state.resource().kind() == Resource.Kind.QUOTA && needed > state.free()) {
+                return needed <= state.capacity() || state.resource().isPool()
                         ? lost(query, state, needed)
                         : exceedsQuota(query, state, needed);
             }
@@ -69,12 +70,6 @@ final class Refusals {
                 refusal.id(), Reasons.OVER_BUDGET, refusal.retryable(), null, refusal.blockedBy(), message);
     }
 
-    static Decision.Rejection plannerFailed(Query query) {
-        String message =
-                "The planner failed on this query, which is a bug. The leader's log has the cause: please report it.";
-        return new Decision.Rejection(query.id(), Reasons.INTERNAL_ERROR, false, null, List.of(), message);
-    }
-
     static Decision.Rejection timedOut(Booking booking) {
         String message =
                 "A site, link or cell that the placement needs did not answer in time. Try later, or set max_wait_s.";
@@ -92,7 +87,7 @@ final class Refusals {
         if (refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.CONGESTED)) {
             for (Decision.Blocker blocker : refusal.blockedBy()) {
                 ResourceState state = states.named(blocker.resource());
-                if (state.ownerSilent && blocker.needed() > blocker.free()) {
+                if (state.ownerSilent() && blocker.needed() > blocker.free()) {
                     return lost(query, state, blocker.needed());
                 }
             }
@@ -101,12 +96,12 @@ final class Refusals {
     }
 
     private static Decision.Rejection lost(Query query, ResourceState state, long needed) {
-        String name = state.resource.name();
+        String name = state.resource().name();
         String cure = " Try later, or set max_wait_s.";
-        if (!state.reachable) {
+        if (!state.reachable()) {
             return blocked(query, Reasons.UNREACHABLE, true, state, needed, name + " does not answer." + cure);
         }
-        if (state.ownerSilent) {
+        if (state.ownerSilent()) {
             return blocked(
                     query,
                     Reasons.UNREACHABLE,
@@ -115,12 +110,16 @@ final class Refusals {
                     needed,
                     "The cell that owns " + name + " does not answer." + cure);
         }
-        if (state.resource.isBudget()) {
+        if (state.resource().isTenantQuota() && state.stranded() > 0 && needed <= state.free() + state.stranded()) {
+            String message = "The rest of the quota " + name + " is with a cell that does not answer." + cure;
+            return blocked(query, Reasons.OVER_QUOTA, true, state, needed, message);
+        }
+        if (state.resource().isBudget()) {
             String message = "The bill would take the tenant past its budget " + name
                     + ". Wait for the next period, move less data, or ask for a higher budget.";
             return blocked(query, Reasons.OVER_BUDGET, true, state, needed, message);
         }
-        return state.resource.isTenantQuota()
+        return state.resource().isTenantQuota()
                 ? blocked(
                         query,
                         Reasons.OVER_QUOTA,
@@ -138,15 +137,15 @@ final class Refusals {
     }
 
     private static Decision.Rejection exceedsQuota(Query query, ResourceState quota, long needed) {
-        String message = "The query alone exceeds the quota " + quota.resource.name()
+        String message = "The query alone exceeds the quota " + quota.resource().name()
                 + ". Make it smaller, or ask for a higher quota.";
-        String reason = quota.resource.isBudget() ? Reasons.OVER_BUDGET : Reasons.OVER_QUOTA;
+        String reason = quota.resource().isBudget() ? Reasons.OVER_BUDGET : Reasons.OVER_QUOTA;
         return blocked(query, reason, false, quota, needed, message);
     }
 
     private static Decision.Rejection blocked(
             Query query, String reason, boolean retryable, ResourceState state, long needed, String message) {
-        Decision.Blocker blocker = new Decision.Blocker(state.resource.name(), needed, state.free());
+        Decision.Blocker blocker = new Decision.Blocker(state.resource().name(), needed, state.free());
         return new Decision.Rejection(query.id(), reason, retryable, null, List.of(blocker), message);
     }
 }

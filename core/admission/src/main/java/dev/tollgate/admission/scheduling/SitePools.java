@@ -1,5 +1,6 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Placement;
@@ -7,6 +8,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,7 @@ final class SitePools implements AvailableCapacity {
             public long free(int resource) {
                 long free = states.free(resource);
                 return isSite(resource)
-                        ? Math.min(free, ownFree(states.get(resource).resource.name()))
+                        ? Math.min(free, ownFree(states.get(resource).resource().name()))
                         : free;
             }
 
@@ -86,7 +88,7 @@ final class SitePools implements AvailableCapacity {
 
     @Override
     public long free(int resource) {
-        Resource site = states.get(resource).resource;
+        Resource site = states.get(resource).resource();
         if (!isSite(resource) || states.estate().compute(site.from()) != resource) {
             return states.free(resource);
         }
@@ -103,6 +105,17 @@ final class SitePools implements AvailableCapacity {
         return states.reachable(resource);
     }
 
+    @Override
+    public long setAside(int resource) {
+        List<ResourceState> pools = states.poolsOf(states.get(resource));
+        if (pools.isEmpty()) {
+            return 0;
+        }
+        Resource site = states.get(resource).resource();
+        long own = Math.round(tenant.guaranteedCores().getOrDefault(site.name(), 0.0) * 1e3);
+        return Math.max(0, site.capacity() - pools.get(0).capacity() - own);
+    }
+
     private long ownFree(String site) {
         return tenant.guaranteedCores().containsKey(site)
                 ? states.named(Guarantees.ownPool(site, tenant.name())).free()
@@ -110,6 +123,6 @@ final class SitePools implements AvailableCapacity {
     }
 
     private boolean isSite(int resource) {
-        return states.get(resource).resource.kind() == Resource.Kind.COMPUTE;
+        return states.get(resource).resource().kind() == Resource.Kind.COMPUTE;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.attempts.Booking;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.LiveLeases;
 import dev.tollgate.admission.state.ResourceState;
@@ -7,7 +8,6 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Decisions;
-import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
@@ -15,9 +15,11 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and books a query that {@code replaces} a held one. The old one keeps its room until the record that admits the
@@ -32,17 +34,9 @@ public final class Takeovers {
         leases = context.leases();
     }
 
-    /** Throws an {@link InvalidInputException} if a leader might be one that ignores {@code replaces}. */
-    public static void checkLevel(Query query, Estate estate) {
-        if (query.replaces() != null && !estate.hasLevel(FeatureLevel.ONE)) {
-            throw new InvalidInputException(
-                    "replaces", "needs every node to run this release. Finish the upgrade, or leave it out.");
-        }
-    }
-
     /** Throws an {@link InvalidInputException} if the query could never replace the one that it names. */
     public static void check(Query query, Estate estate, Decisions decisions) {
-        checkLevel(query, estate);
+
         String id = query.replaces();
         if (id == null) {
             return;
@@ -68,82 +62,79 @@ public final class Takeovers {
             return Plan.refusing(new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
         }
         Claims freed = freedBy(query);
-        shift(freed, -1);
-        try {
-            return planning.get();
-        } finally {
-            shift(freed, 1);
-        }
+        // To the heir of a resource that has moved, the old query's room is another cell's use.
+        Claims moved = carriable(query)
+                .afterMoves(states.estate())
+                .map((resource, amount) -> Math.min(amount, states.get(resource).usedByOthers()));
+        return states.without(freed, () -> states.without(moved, planning));
     }
 
     boolean hasNothingToReplace(Query query) {
         return query.replaces() != null && leases.find(query.replaces()) == null;
     }
 
-    /** What must be booked for the query to have its claims. */
-    Claims onTop(Query query, Claims claims) {
-        return query.replaces() == null ? claims : less(claims, freedBy(query));
+    /** Of the claims, what the query keeps under indexes that moves have closed, or null for nothing. */
+    @Nullable
+    Claims carried(Query query, Claims claims) {
+        Claims wanted = claims.less(freedBy(query));
+        Map<Integer, Long> covered = new HashMap<>();
+        Claims carried = carriable(query).map((closed, held) -> {
+            int heir = states.estate().successor(closed);
+            long amount = Math.min(held, wanted.amountOf(heir) - covered.getOrDefault(heir, 0L));
+            covered.merge(heir, amount, Long::sum);
+            return amount;
+        });
+        return carried.size() == 0 ? null : carried;
     }
 
-    private static Claims less(Claims claims, Claims freed) {
-        return positive(
-                claims.resources(),
-                IntStream.range(0, claims.size())
-                        .mapToLong(claim -> claims.amounts()[claim] - freed.amountOf(claims.resources()[claim]))
-                        .toArray());
+    /** What must be booked for the query to have its claims. */
+    Claims onTop(Query query, Claims claims, @Nullable Claims carried) {
+        Claims rest = claims.less(freedBy(query));
+        return carried == null ? rest : rest.less(carried.afterMoves(states.estate()));
     }
 
     /** Of the room that is taken over, and so was not booked, what has since lost its health or its loan's standing. */
     List<ResourceState> overdrawn(Booking booking) {
         Query query = booking.attempt.query;
-        HeldLease old = query.replaces() == null ? null : leases.find(query.replaces());
-        Claims kept = old == null
+        Claims kept = query.replaces() == null
                 ? null
                 : Claims.of(
                         states.estate(),
                         query.tenant(),
                         booking.admission.placement().reserved());
-        if (old == null || kept == null) {
-            return List.of();
-        }
-        Claims givenUp = less(old.claims(), kept);
-        shift(givenUp, -1);
-        List<ResourceState> overdrawn = Arrays.stream(kept.resources())
-                .mapToObj(states::get)
-                .filter(ResourceState::overdrawn)
-                .toList();
-        shift(givenUp, 1);
-        return overdrawn;
+        return kept == null
+                ? List.of()
+                : states.without(
+                        roomOf(query).less(kept),
+                        () -> Arrays.stream(kept.resources())
+                                .mapToObj(states::get)
+                                .filter(ResourceState::overdrawn)
+                                .toList());
     }
 
     /** Room on a loan that takes no new work cannot be taken over either. */
     private Claims freedBy(Query query) {
-        HeldLease old = query.replaces() == null ? null : leases.find(query.replaces());
-        Claims held = old == null ? Claims.NONE : old.claims();
-        return positive(
-                held.resources(),
-                IntStream.range(0, held.size())
-                        .mapToLong(claim -> takesWork(states.get(held.resources()[claim])) ? held.amounts()[claim] : 0)
-                        .toArray());
+        return query.replaces() == null
+                ? Claims.NONE
+                : roomOf(query)
+                        .map((index, amount) ->
+                                states.get(index).owned || states.get(index).canEarmark(0) ? amount : 0);
     }
 
-    private static boolean takesWork(ResourceState state) {
-        return state.owned || state.canEarmark(0);
+    /** What the old query holds of resources that have moved, while both owners answer and the capacity suffices. */
+    private Claims carriable(Query query) {
+        Estate estate = states.estate();
+        return roomOf(query).map((index, amount) -> {
+            ResourceState heir = states.get(estate.successor(index));
+            boolean sound = heir.owned ? !states.ledger().draining(heir.index) : !heir.mayBeDraining();
+            return heir.index != index && sound && !states.get(index).ownerSilent() && estate.hasLevel(FeatureLevel.TWO)
+                    ? amount
+                    : 0;
+        });
     }
 
-    private void shift(Claims claims, int sign) {
-        for (int claim = 0; claim < claims.size(); claim++) {
-            states.get(claims.resources()[claim]).reserved += sign * claims.amounts()[claim];
-        }
-    }
-
-    private static Claims positive(int[] resources, long[] amounts) {
-        return new Claims(
-                IntStream.range(0, resources.length)
-                        .filter(claim -> amounts[claim] > 0)
-                        .map(claim -> resources[claim])
-                        .toArray(),
-                Arrays.stream(amounts).filter(amount -> amount > 0).toArray());
+    private Claims roomOf(Query query) {
+        return query.replaces() == null ? Claims.NONE : leases.roomOf(query.replaces());
     }
 
     private static boolean hasHome(String id, int cell, Estate estate) {

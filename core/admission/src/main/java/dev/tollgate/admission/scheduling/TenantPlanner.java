@@ -1,5 +1,6 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.state.GuardedPricing;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.TenantClaims;
@@ -22,6 +23,22 @@ final class TenantPlanner {
     }
 
     Plan plan(Query query, double threshold, Planner planner) {
+        return checked(query, withinCaps(query, threshold, planner));
+    }
+
+    /** Adds what the planner does not see: quotas, and cells that do not answer. */
+    private Plan checked(Query query, Plan draft) {
+        Decision.Rejection refusal;
+        if (draft.verdict() instanceof Verdict.Refuse refuse) {
+            refusal = Refusals.blameSilentOwner(
+                    query, Refusals.blameCoreQuota(query, refuse.rejection(), states), states);
+        } else {
+            refusal = Refusals.overQuota(query, draft.claims(), states);
+        }
+        return refusal == null ? draft : Plan.refusing(refusal);
+    }
+
+    private Plan withinCaps(Query query, double threshold, Planner planner) {
         Estate estate = states.estate();
         TenantLimit tenant = estate.rulesOf(query.tenant());
         if (!tenant.allowsLease(query)) {
@@ -44,7 +61,7 @@ final class TenantPlanner {
         Placement placement = ((Verdict.Place) verdict).admission().placement();
         Claims claims = Claims.of(estate, query.tenant(), placement.reserved());
         if (claims == null) {
-            return Plan.refusing(Refusals.plannerFailed(query));
+            return Plan.refusing(GuardedPricing.plannerFailed(query));
         }
         Map<String, Long> guaranteed = pools == null ? null : pools.drawnFromGuarantees(placement);
         return new Plan(

@@ -1,12 +1,17 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.Estate;
+import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.model.RoundTrips;
+import dev.tollgate.model.TenantLimit;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Every deadline in a query's life. Only progress rests on them, never a promise.
@@ -18,9 +23,6 @@ public final class TimeoutPolicy {
     /** With the client's trip and the commit, a decision then comes within 2 s of {@code max_wait_s}. */
     public static final long SECURING_TIME = 1500 * Timeline.MILLISECOND;
 
-    /** Lets a hiccup pass before anything is refused as unreachable. */
-    public static final long GRACE = Timeline.SECOND;
-
     /** Clients take up to this long to find a new leader, with the completions that piled up during the election. */
     public static final long SETTLING = 800 * Timeline.MILLISECOND;
 
@@ -30,42 +32,26 @@ public final class TimeoutPolicy {
     /** A resource that was found full this recently is believed at once, so that overload makes nobody wait. */
     private static final long BELIEVED_FULL = 20 * Timeline.SECOND;
 
-    /** A silent cell is most likely electing, and is back within this time. */
-    private static final long ELECTION = 2500 * Timeline.MILLISECOND;
+    /** The longest that a query tries its luck before room is held for it. */
+    private static final long LONGEST_LUCK = 60 * Timeline.SECOND;
 
-    private static final long SHORTEST_SILENCE = 500 * Timeline.MILLISECOND;
     private static final int MAX_FAILED_PLANS = 4;
 
     private final Timeline time;
     private final ResourceStates states;
+    private final Silences silences;
     private final long settledAt;
-    private long silenceLimit;
-    private long hopeEndsAt = Timeline.LONG_AGO;
 
-    public TimeoutPolicy(ResourceStates states, Timeline time) {
-        this.time = time;
-        this.states = states;
-        settledAt = states.books().liveLeases() > 0 ? time.now() + SETTLING : Timeline.LONG_AGO;
-        takeUp(states.estate());
-    }
+    /** By resource, when a query last found no room there, and the arrival stamp of the one that waits for news of a release. */
+    private final Map<Integer, Long> foundFullAt = new HashMap<>();
 
-    /** Twice the longest round trip leaves room for a detour. */
-    public void takeUp(Estate estate) {
-        double longestMs = new RoundTrips(estate.topology()).longestMillis();
-        silenceLimit = Math.max(SHORTEST_SILENCE, (long) ((2 * longestMs + 100) * Timeline.MILLISECOND));
-    }
+    private final Map<Integer, Long> doubtedBy = new HashMap<>();
 
-    /** Something that has said nothing for this long is planned around. */
-    public long silenceLimit() {
-        return silenceLimit;
-    }
-
-    public void siteOrLinkFellSilent() {
-        hopeEndsAt = Math.max(hopeEndsAt, time.now() + GRACE);
-    }
-
-    public void cellFellSilent() {
-        hopeEndsAt = time.now() + ELECTION;
+    TimeoutPolicy(LeaderContext context) {
+        time = context.time();
+        states = context.states();
+        silences = context.silences();
+        settledAt = states.ledger().liveLeases() > 0 ? time.now() + SETTLING : Timeline.LONG_AGO;
     }
 
     /** Time in the leader's queue is not the query's fault, and is not taken from it. */
@@ -75,12 +61,28 @@ public final class TimeoutPolicy {
 
     /** For the booking that is being made. A query that stood in line past its deadline still has time for one probe. */
     long timeToSecure(Attempt attempt) {
-        long least = attempt.failedPlans == 0 ? silenceLimit : 0;
+        long least = attempt.failedPlans == 0 ? silences.limit() : 0;
         return Math.min(SECURING_TIME, Math.max(attempt.deadline - time.now(), least));
     }
 
     boolean mayPlanAgain(Attempt attempt) {
         return attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline;
+    }
+
+    /** Held room costs others, so a query first tries its luck for a fifth of the time that it may wait. */
+    boolean mayHoldRoom(Attempt attempt) {
+        long luck = Math.min(LONGEST_LUCK, attempt.longestWait() / 5);
+        return attempt.mayWait() && attempt.waits > 0 && time.now() >= attempt.arrivedAt + luck;
+    }
+
+    /**
+     * Half of the wait may go on saving money, so the rest is still there for finding any room at all. None may for a
+     * replacement, since the query that it replaces may be what fills the cheaper place.
+     */
+    long savesMoneyUntil(Attempt attempt) {
+        return attempt.mayWait() && attempt.query.replaces() == null
+                ? attempt.arrivedAt + attempt.longestWait() / 2
+                : Timeline.LONG_AGO;
     }
 
     /** When the refusal becomes final. Until then the query waits. */
@@ -89,7 +91,7 @@ public final class TimeoutPolicy {
             return Timeline.LONG_AGO;
         }
         long until = refusal.reason().equals(Reasons.UNREACHABLE)
-                ? Math.min(hopeEndsAt, attempt.waitsUntil + GRACE)
+                ? Math.min(silences.hopeEndsAt(), attempt.waitsUntil + Silences.GRACE)
                 : Math.max(settledAt, newsAwaitedUntil(attempt, refusal));
         until = Math.max(until, attempt.waitsUntil);
         // The arrival stamp may run a little ahead of the clock, and that is no reason to wait.
@@ -98,29 +100,48 @@ public final class TimeoutPolicy {
 
     /** The query that doubted a full resource was right, so the next may doubt it too. */
     void foundRoom(Attempt attempt) {
-        if (attempt.waits > 0) {
-            for (int resource = 0; resource < states.count() && !attempt.mayWait(); resource++) {
-                if (states.get(resource).doubtedBy == attempt.arrivedAt) {
-                    states.get(resource).foundFullAt = Timeline.LONG_AGO;
+        if (attempt.waits > 0 && !attempt.mayWait()) {
+            doubtedBy.forEach((resource, arrivedAt) -> {
+                if (arrivedAt == attempt.arrivedAt) {
+                    foundFullAt.remove(resource);
                 }
-            }
+            });
         }
     }
 
     /** Room that another cell has just released still looks taken. The first query to find it so waits for the news. */
     private long newsAwaitedUntil(Attempt attempt, Decision.Rejection refusal) {
-        if (!refusal.reason().equals(Reasons.NO_CAPACITY)) {
+        long until = attempt.arrivedAt + Math.min(LONGEST_NEWS_WAIT, silences.limit());
+        if (states.estate().hasGuarantees()
+                && refusal.blockedBy().stream().anyMatch(blocker -> hidesGuarantee(blocker, attempt))) {
+            return until;
+        }
+        // A query that waits anyway must not use up the doubt.
+        if (!refusal.reason().equals(Reasons.NO_CAPACITY) || attempt.waitsUntil >= until) {
             return Timeline.LONG_AGO;
         }
         boolean doubts = false;
         for (Decision.Blocker blocker : refusal.blockedBy()) {
             ResourceState state = states.named(blocker.resource());
-            if (state.usedByOthers > 0 && time.now() - state.foundFullAt > BELIEVED_FULL) {
-                state.doubtedBy = attempt.arrivedAt;
+            Long lastFull = foundFullAt.put(state.index, time.now());
+            if ((lastFull == null || time.now() - lastFull > BELIEVED_FULL) && state.usedByOthers() > 0) {
+                doubtedBy.put(state.index, attempt.arrivedAt);
             }
-            state.foundFullAt = time.now();
-            doubts |= state.doubtedBy == attempt.arrivedAt;
+            doubts |= doubtedBy.getOrDefault(state.index, Timeline.LONG_AGO) == attempt.arrivedAt;
         }
-        return doubts ? attempt.arrivedAt + Math.min(LONGEST_NEWS_WAIT, silenceLimit) : Timeline.LONG_AGO;
+        return doubts ? until : Timeline.LONG_AGO;
+    }
+
+    /**
+     * Cells that race for a site's last shared cores each count them until their loans are settled. The site then seems to
+     * have less free than the tenant's own pool there, which cannot last.
+     */
+    private boolean hidesGuarantee(Decision.Blocker blocker, Attempt attempt) {
+        TenantLimit tenant = states.estate().rulesOf(attempt.query.tenant());
+        return tenant.guaranteedCores().containsKey(blocker.resource())
+                && states.named(blocker.resource()).usedByOthers() > 0
+                && states.named(Guarantees.ownPool(blocker.resource(), tenant.name()))
+                                .free()
+                        > blocker.free();
     }
 }

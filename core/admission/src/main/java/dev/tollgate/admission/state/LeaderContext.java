@@ -1,8 +1,6 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.admission.Outbox;
-import dev.tollgate.admission.scheduling.GuardedPricing;
-import dev.tollgate.admission.scheduling.TimeoutPolicy;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.placement.Policy;
@@ -13,35 +11,28 @@ public record LeaderContext(
         long epoch,
         Timeline time,
         ResourceStates states,
+        Peers peers,
         LiveLeases leases,
         Proposals proposals,
-        TimeoutPolicy timeouts,
+        Silences silences,
+        AgentClocks agentClocks,
         GuardedPricing pricing,
         Outbox outbox) {
     public static LeaderContext open(Applied opening, String node, Policy policy, Outbox outbox, long now) {
         LedgerView view = opening.books();
         Timeline time = new Timeline(now);
         ResourceStates states = new ResourceStates(view);
-        keepFloats(states, now);
         return new LeaderContext(
                 node,
                 opening.epoch(),
                 time,
                 states,
-                new LiveLeases(opening),
+                new Peers(states, time),
+                new LiveLeases(opening, states),
                 new Proposals(opening.epoch(), time, states, outbox),
-                new TimeoutPolicy(states, time),
+                new Silences(view.estate(), time),
+                new AgentClocks(time),
                 new GuardedPricing(policy, view.estate(), view.cell(), outbox),
                 outbox);
-    }
-
-    /** The last leader had use for what it borrowed. Handing that back would make the election's backlog borrow it anew. */
-    private static void keepFloats(ResourceStates states, long now) {
-        for (int resource = 0; resource < states.count(); resource++) {
-            ResourceState state = states.get(resource);
-            if (!state.owned && state.onLoan > 0) {
-                state.lastBookedAt = now;
-            }
-        }
     }
 }

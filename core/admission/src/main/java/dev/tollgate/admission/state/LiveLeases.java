@@ -1,20 +1,31 @@
 package dev.tollgate.admission.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
-import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
-import java.util.Collection;
+import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's copy of the committed leases, since the ledger belongs to another thread. */
 public final class LiveLeases {
     private final Map<String, HeldLease> byId = new HashMap<>();
-    private final Map<String, HeldLease> longOnes = new HashMap<>();
 
-    LiveLeases(Applied opening) {
+    /** Those that keep their room though they were replaced, and by the successor's ID the ones that it replaced. */
+    private final Map<String, ReplacedLease> replaced = new HashMap<>();
+
+    private final Map<String, List<String>> predecessors = new HashMap<>();
+    private final Pins pins;
+
+    LiveLeases(Applied opening, ResourceStates states) {
+        pins = new Pins(states);
         add(opening);
     }
 
@@ -22,30 +33,53 @@ public final class LiveLeases {
         return byId.get(id);
     }
 
-    /** Whether it may need a pin. A fresh term covers any other. */
-    public static boolean isLong(HeldLease lease) {
-        return lease.lengthMs() > Loans.USUAL_LEASE_S * 1000;
+    public Pins pins() {
+        return pins;
     }
 
-    public Collection<HeldLease> longOnes() {
-        return longOnes.values();
+    /** What a replacement of the query can take over: its room, and what is still kept for those that it replaced. */
+    public Claims roomOf(String id) {
+        HeldLease lease = byId.get(id);
+        return lease == null
+                ? Claims.NONE
+                : predecessors.getOrDefault(id, List.of()).stream()
+                        .map(replaced::get)
+                        .filter(Objects::nonNull)
+                        .map(old -> old.lease().claims())
+                        .reduce(lease.claims(), Claims::max);
     }
 
     /** Before the batch's requests are answered. */
     public void add(Applied applied) {
         for (HeldLease lease : applied.held()) {
-            byId.put(lease.id(), lease);
-            if (isLong(lease)) {
-                longOnes.put(lease.id(), lease);
-            }
+            pins.count(byId.put(lease.id(), lease), -1);
+            pins.count(lease, 1);
+        }
+        for (ReplacedLease old : applied.replaced()) {
+            String id = old.lease().id();
+            replaced.put(id, old);
+            pins.count(old.lease(), 1);
+            List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
+            predecessors.getOrDefault(id, List.of()).stream()
+                    .filter(replaced::containsKey)
+                    .forEach(line::add);
+            line.add(id);
         }
     }
 
     /** After they are, since one of them may have seen a lease that a later one ended. */
     public void removeReleased(Applied applied) {
         for (Decided ended : applied.released()) {
-            byId.remove(ended.decision().id());
-            longOnes.remove(ended.decision().id());
+            pins.count(byId.remove(ended.decision().id()), -1);
+            if (!predecessors.isEmpty()) {
+                predecessors.remove(ended.decision().id());
+            }
+        }
+        for (String id : applied.vacated()) {
+            ReplacedLease old = requireNonNull(replaced.remove(id));
+            pins.count(old.lease(), -1);
+            predecessors.computeIfPresent(
+                    old.successor(), (successor, line) -> line.remove(id) && line.isEmpty() ? null : line);
         }
     }
 }

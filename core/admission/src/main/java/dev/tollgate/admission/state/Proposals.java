@@ -1,8 +1,8 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Outbox;
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
@@ -70,7 +70,7 @@ public final class Proposals {
 
             @Override
             public void abandoned() {
-                reply.accept(Leader.RESIGNED);
+                reply.accept(Answer.RESIGNED);
             }
         });
     }

@@ -1,78 +1,132 @@
 package dev.tollgate.admission.state;
 
-import dev.tollgate.admission.cells.PeerCell;
-import dev.tollgate.admission.liveness.Agent;
-import dev.tollgate.admission.scheduling.Booking;
-import dev.tollgate.admission.waiting.RecentDemand;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 
-/** One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. */
+/**
+ * One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. Each group
+ * of figures has one writer, and every change puts the resource up for review.
+ */
 public final class ResourceState {
-    /** A booking's share of this resource that the cell does not hold yet. */
-    public record Shortfall(Booking booking, int claim, long amount) {}
-
     public final int index;
+
+    /** Its place among its owner's resources, which is its place in gossip. */
+    public final int line;
+
     public final boolean owned;
-    /** Oldest first. */
-    public final List<Shortfall> shortfalls = new ArrayList<>();
-    /** If it is owned: the borrowers whose need is not met, longest waiting first. */
-    public final List<PeerCell> unmetBorrowers = new ArrayList<>();
+    public final LoanRule rule;
 
-    public final RecentDemand demand = new RecentDemand();
-
-    public Resource resource;
-    /** Its place among its owner's resources, which is its place in news. */
-    public int line;
-    /** By committed admissions. */
-    public long reserved;
-    /** By bookings, out of what the cell holds. */
-    public long earmarked;
-    /** By bookings, and not held yet: the sum of the shortfalls. */
-    public long lacking;
-    /** For a query that has waited long. */
-    public long held;
-    /** What is out with all borrowers if it is owned, and otherwise what is borrowed. */
-    public long onLoan;
-
-    /** If it has moved to this cell: the most that may still be in use under its former owners. */
-    public long withheld;
-
-    public long usedByOthers;
-    public long healthy = Agent.FULLY_HEALTHY;
-    public boolean reachable = true;
-    /** No more can be borrowed while this is so. */
-    public boolean ownerSilent;
-    /** The loan may be more than the owner can spare, since a capacity has been lowered, and takes no new work. */
-    public boolean loanInDoubt;
-    /** The version of the topology under which the owner must say that the resource is within its capacity. */
-    public long loweredInVersion;
-    /** The loan's term is too near its end for new work, or is not known to this leader. */
-    public boolean termShort;
-    /** How much of a borrowed quota may be used whatever becomes of its owner. */
-    public long share;
-    /** Counted by {@link StallDetector}. */
-    public long silentReviews;
-    /** When a query last found no room here. */
-    public long foundFullAt = Timeline.LONG_AGO;
-    /** The arrival stamp of the query that waits for news of a release here. */
-    public long doubtedBy = Timeline.LONG_AGO;
-
-    public long lastBookedAt = Timeline.LONG_AGO;
-    /** The need that the owner was last asked to meet. */
-    public long needAsked;
-
+    private final Consumer<ResourceState> onChange;
     boolean changed;
 
-    ResourceState(int index, Resource resource, boolean owned) {
+    // From the ledger.
+    private Resource resource;
+    private long nominal;
+    private long reserved;
+    private long withheld;
+    private long loweredInVersion;
+
+    // From the bookings and the waiting room.
+    private long earmarked;
+    private long lacking;
+    private long held;
+    private long lastBookedAt = Timeline.LONG_AGO;
+
+    // From the probes.
+    private long healthy = Long.MAX_VALUE;
+    private boolean reachable = true;
+
+    // From the loans.
+    private long onLoan;
+    private long usableCeiling = Long.MAX_VALUE;
+    private long usedByOthers;
+    private boolean ownerSilent;
+    private boolean mayBeDraining;
+    private long stranded;
+
+    ResourceState(int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange) {
         this.index = index;
+        this.line = line;
         this.resource = resource;
+        nominal = resource.capacity();
         this.owned = owned;
+        this.onChange = onChange;
+        rule = LoanRule.of(resource);
+    }
+
+    public Resource resource() {
+        return resource;
+    }
+
+    /** By committed admissions. */
+    public long reserved() {
+        return reserved;
+    }
+
+    /** If it has moved to this cell: the most that may still be in use under its former owners. */
+    public long withheld() {
+        return withheld;
+    }
+
+    /** The last version of the topology that may have lowered its capacity, whether proposed or committed. */
+    public long loweredInVersion() {
+        return loweredInVersion;
+    }
+
+    /** By bookings, out of what the cell holds. */
+    public long earmarked() {
+        return earmarked;
+    }
+
+    /** By bookings, and not held yet. */
+    public long lacking() {
+        return lacking;
+    }
+
+    /** For a query that has waited long. */
+    public long held() {
+        return held;
+    }
+
+    public long lastBookedAt() {
+        return lastBookedAt;
+    }
+
+    public long healthy() {
+        return healthy;
+    }
+
+    public boolean reachable() {
+        return reachable;
+    }
+
+    /** What is out with all borrowers if it is owned, and otherwise what is borrowed. */
+    public long onLoan() {
+        return onLoan;
+    }
+
+    public long usedByOthers() {
+        return usedByOthers;
+    }
+
+    /** No more can be borrowed while this is so. */
+    public boolean ownerSilent() {
+        return ownerSilent;
+    }
+
+    /** Whether its owner has not said that all use of it is within its capacity. */
+    public boolean mayBeDraining() {
+        return mayBeDraining;
+    }
+
+    /** If it is owned, what is out with cells that do not answer. */
+    public long stranded() {
+        return stranded;
     }
 
     public long capacity() {
-        return Math.min(resource.capacity(), healthy);
+        return Math.min(nominal, healthy);
     }
 
     /** What this cell has reserved or planned. */
@@ -81,7 +135,7 @@ public final class ResourceState {
     }
 
     public long used() {
-        return need() + usedByOthers;
+        return Math.max(0, need() + usedByOthers);
     }
 
     /** What the cell may reserve without asking anyone. */
@@ -99,25 +153,106 @@ public final class ResourceState {
         return amount <= usable() - reserved - earmarked;
     }
 
-    /** The part of the holding that may take new work. */
-    private long usable() {
-        return loanInDoubt || termShort ? Math.min(onLoan, share) : holding();
-    }
-
     /** The most that the cell could come to hold, if every idle loan came back. */
     public long attainable() {
         long unused = capacity() - usedByOthers;
         return ownerSilent ? Math.min(unused, usable()) : unused;
     }
 
+    /** Never above the capacity, though a plan that looks ahead may count one query's release twice. */
     public long free() {
-        return Math.max(0, attainable() - need());
+        return Math.max(0, Math.min(capacity(), attainable() - need()));
     }
 
     /** Whether capacity or health has fallen below what is already earmarked. */
     public boolean overdrawn() {
-        return !canEarmark(0)
-                || reserved + earmarked > capacity()
-                || (healthy < resource.capacity() && used() - lacking > healthy);
+        return !canEarmark(0) || reserved + earmarked > capacity() || (healthy < nominal && used() - lacking > healthy);
+    }
+
+    /** Has it reviewed, since something that bears on it has changed. */
+    public void touch() {
+        if (!changed) {
+            changed = true;
+            onChange.accept(this);
+        }
+    }
+
+    public void markBooked(long now) {
+        lastBookedAt = now;
+    }
+
+    public void addBooked(long moreEarmarked, long moreLacking) {
+        earmarked += moreEarmarked;
+        lacking += moreLacking;
+        touch();
+    }
+
+    public void setHeld(long amount) {
+        held = amount;
+        touch();
+    }
+
+    public void setHealthy(long millicores) {
+        if (healthy != millicores) {
+            healthy = millicores;
+            touch();
+        }
+    }
+
+    public void setReachable(boolean answers) {
+        reachable = answers;
+    }
+
+    /** For a resource that the cell owns. */
+    public void setLent(long lent, long othersUse, long withSilentCells) {
+        stranded = withSilentCells;
+        setLoans(lent, Long.MAX_VALUE, othersUse, false);
+    }
+
+    /** The ceiling is the most of the loan that may take new work, or {@link Long#MAX_VALUE} for all of it. */
+    public void setBorrowed(long borrowed, long ceiling, long othersUse, boolean silent) {
+        setLoans(borrowed, ceiling, othersUse, silent);
+    }
+
+    public void setMayBeDraining(boolean doubtful) {
+        mayBeDraining = doubtful;
+    }
+
+    private void setLoans(long amount, long ceiling, long othersUse, boolean silent) {
+        if (onLoan != amount || usableCeiling != ceiling || usedByOthers != othersUse || ownerSilent != silent) {
+            onLoan = amount;
+            usableCeiling = ceiling;
+            usedByOthers = othersUse;
+            ownerSilent = silent;
+            touch();
+        }
+    }
+
+    void define(Resource latest) {
+        resource = latest;
+        nominal = latest.capacity();
+        touch();
+    }
+
+    void takeUp(long reservedNow, long withheldNow) {
+        if (reserved != reservedNow || withheld != withheldNow) {
+            reserved = reservedNow;
+            withheld = withheldNow;
+            touch();
+        }
+    }
+
+    void mayBeLoweredIn(long version) {
+        loweredInVersion = Math.max(loweredInVersion, version);
+        touch();
+    }
+
+    void pretendReserved(long more) {
+        reserved += more;
+    }
+
+    /** The part of the holding that may take new work. */
+    private long usable() {
+        return Math.min(holding(), usableCeiling);
     }
 }

@@ -1,92 +1,107 @@
 package dev.tollgate.admission.state;
 
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
-import dev.tollgate.ledger.Loans;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.Resource;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.function.Supplier;
 
-/** Every resource's stock: the room that planners see. It also notes which stocks have changed. */
+/** The state of every resource, which is the room that planners see. It also notes which of them have changed. */
 public final class ResourceStates implements AvailableCapacity {
-    private final Loans ahead;
-    private LedgerView view;
+    private LedgerView ledger;
     private Estate proposed;
-    private ResourceState[] stocks = new ResourceState[0];
-    private int[][] ownedBy = new int[0][];
+    private ResourceState[] states = new ResourceState[0];
+    private ResourceState[][] byOwner = new ResourceState[0][];
+
+    private List<ResourceState> sitesAndLinks = List.of();
+
+    /** By the index of a site's compute, its shared pool and then its guarantees. */
+    private final Map<Integer, List<ResourceState>> pools = new HashMap<>();
+
     private List<ResourceState> changed = new ArrayList<>();
 
-    ResourceStates(LedgerView view) {
-        this.view = view;
-        proposed = view.estate();
-        ahead = view.loans().copy();
+    ResourceStates(LedgerView opening) {
+        ledger = opening;
+        proposed = opening.estate();
         takeUpEstate();
-        takeUp(view);
+        takeUp(opening);
         // Whether a resource has drained since it was last lowered is known only to its owner.
-        Arrays.stream(stocks).forEach(state -> doubtLoan(state, estate()));
+        Arrays.stream(states).forEach(state -> state.mayBeLoweredIn(version()));
     }
 
     /** What is committed. */
-    public LedgerView books() {
-        return view;
-    }
-
-    /** The loans' counters as they will be once all proposals have committed. */
-    public Loans ahead() {
-        return ahead;
+    public LedgerView ledger() {
+        return ledger;
     }
 
     public Estate estate() {
-        return view.estate();
+        return ledger.estate();
+    }
+
+    /** That of the committed topology. */
+    public long version() {
+        return estate().charter().version();
     }
 
     /** The estate under which the ledger will check an entry that is proposed now. */
     public Estate estateAhead() {
-        return proposed.charter().version() > estate().charter().version() ? proposed : estate();
+        return proposed.charter().version() > version() ? proposed : estate();
     }
 
     public int cell() {
-        return view.cell();
+        return ledger.cell();
     }
 
     public int count() {
-        return stocks.length;
+        return states.length;
     }
 
     public ResourceState get(int resource) {
-        return stocks[resource];
+        return states[resource];
     }
 
     public ResourceState named(String resource) {
-        return stocks[estate().resourceIndex(resource)];
+        return states[estate().resourceIndex(resource)];
     }
 
-    public int[] ownedBy(int cell) {
-        return ownedBy[cell];
+    /** By {@link ResourceState#line}. The caller must not change it. */
+    public ResourceState[] ownedBy(int cell) {
+        return byOwner[cell];
+    }
+
+    /** Without the tenants' limits, of which there may be many more. A later version only adds to the end. */
+    public List<ResourceState> sitesAndLinks() {
+        return sitesAndLinks;
+    }
+
+    /** The shared one first. There are none unless it is a site with guarantees. */
+    public List<ResourceState> poolsOf(ResourceState site) {
+        return pools.isEmpty() ? List.of() : pools.getOrDefault(site.index, List.of());
+    }
+
+    public ResourceState siteOf(ResourceState pool) {
+        return states[estate().compute(pool.resource().from())];
     }
 
     /** Returns whether the estate was amended. */
     public boolean takeUp(LedgerView latest) {
-        boolean amended =
-                latest.estate().charter().version() != estate().charter().version();
-        view = latest;
+        boolean amended = latest.estate().charter().version() != version();
+        ledger = latest;
         if (amended) {
             takeUpEstate();
         }
-        for (ResourceState state : stocks) {
-            if (state.reserved != latest.reserved()[state.index]) {
-                state.reserved = latest.reserved()[state.index];
-                touch(state);
-            }
-            long withheld = Math.min(state.resource.capacity(), latest.custody().withheld(state.index));
-            if (state.withheld != withheld) {
-                state.withheld = withheld;
-                touch(state);
-            }
+        for (ResourceState state : states) {
+            long withheld = latest.custody().withheld(state.index);
+            state.takeUp(
+                    latest.reserved()[state.index],
+                    withheld == 0 ? 0 : Math.min(state.resource().capacity(), withheld));
         }
         return amended;
     }
@@ -97,31 +112,26 @@ public final class ResourceStates implements AvailableCapacity {
         if (config.version() > proposed.charter().version()) {
             proposed = next;
         }
-        for (ResourceState state : stocks) {
-            if (config.version() > estate().charter().version()
-                    && LedgerView.mayBeLowered(state.index, estate(), next)) {
-                doubtLoan(state, next);
-                state.share = 0;
+        for (ResourceState state : states) {
+            if (config.version() > version() && LedgerView.mayBeLowered(state.index, estate(), next)) {
+                state.mayBeLoweredIn(config.version());
             }
         }
     }
 
-    /** Follows a change to {@link #ahead}. */
-    public void recountLoans(ResourceState state) {
-        state.onLoan = state.owned ? ahead.outstanding(state.index) : ahead.outstanding(state.index, cell());
-        touch(state);
-    }
-
-    public void touch(ResourceState state) {
-        if (!state.changed) {
-            state.changed = true;
-            changed.add(state);
+    /** Works something out as if those claims had been released. */
+    public <T> T without(Claims claims, Supplier<T> work) {
+        pretendReserved(claims, -1);
+        try {
+            return work.get();
+        } finally {
+            pretendReserved(claims, 1);
         }
     }
 
-    /** Those touched since the last {@link #takeChanged}. The list grows as more are. */
-    public List<ResourceState> changed() {
-        return changed;
+    /** Whether any has been touched since the last {@link #takeChanged}. */
+    public boolean anyChanged() {
+        return !changed.isEmpty();
     }
 
     public List<ResourceState> takeChanged() {
@@ -133,57 +143,63 @@ public final class ResourceStates implements AvailableCapacity {
 
     @Override
     public long capacity(int resource) {
-        return stocks[resource].capacity();
+        return states[resource].capacity();
     }
 
     @Override
     public long used(int resource) {
-        return stocks[resource].used();
+        return states[resource].used();
     }
 
     @Override
     public long ownUse(int resource) {
-        return stocks[resource].need();
+        return states[resource].need();
     }
 
     @Override
     public long free(int resource) {
-        return stocks[resource].free();
+        return states[resource].free();
     }
 
     @Override
     public boolean reachable(int resource) {
-        return stocks[resource].reachable;
+        return states[resource].reachable();
     }
 
-    private void doubtLoan(ResourceState state, Estate under) {
-        if (!state.owned) {
-            state.loanInDoubt = true;
-            state.loweredInVersion =
-                    Math.max(state.loweredInVersion, under.charter().version());
-            touch(state);
+    private void pretendReserved(Claims claims, int sign) {
+        for (int claim = 0; claim < claims.size(); claim++) {
+            states[claims.resources()[claim]].pretendReserved(sign * claims.amounts()[claim]);
         }
     }
 
     private void takeUpEstate() {
         Estate estate = estate();
-        ahead.grow(estate);
-        int known = stocks.length;
-        stocks = Arrays.copyOf(stocks, estate.resourceCount());
-        for (int index = 0; index < stocks.length; index++) {
-            Resource resource = estate.resource(index);
-            if (index >= known) {
-                stocks[index] = new ResourceState(index, resource, resource.owner() == cell());
-            }
-            stocks[index].resource = resource;
-            recountLoans(stocks[index]);
-        }
-        ownedBy =
-                IntStream.range(0, estate.cellCount()).mapToObj(estate::ownedBy).toArray(int[][]::new);
-        for (int[] resources : ownedBy) {
-            for (int line = 0; line < resources.length; line++) {
-                stocks[resources[line]].line = line;
+        states = Arrays.copyOf(states, estate.resourceCount());
+        byOwner = new ResourceState[estate.cellCount()][];
+        Arrays.setAll(byOwner, owner -> define(estate.ownedBy(owner), owner == cell()));
+        sitesAndLinks = Arrays.stream(states)
+                .filter(state -> state.rule == LoanRule.SITE_OR_LINK)
+                .toList();
+        pools.clear();
+        for (ResourceState state : states) {
+            if (state.rule.isPool() && estate.isOpen(state.index) && !estate.isLifted(state.index)) {
+                List<ResourceState> ofSite = pools.computeIfAbsent(siteOf(state).index, site -> new ArrayList<>());
+                ofSite.add(state.rule == LoanRule.SHARED_POOL ? 0 : ofSite.size(), state);
             }
         }
+    }
+
+    private ResourceState[] define(int[] indexes, boolean owned) {
+        ResourceState[] lines = new ResourceState[indexes.length];
+        for (int line = 0; line < lines.length; line++) {
+            int index = indexes[line];
+            if (states[index] == null) {
+                states[index] =
+                        new ResourceState(index, line, estate().resource(index), owned, state -> changed.add(state));
+            }
+            states[index].define(estate().resource(index));
+            lines[line] = states[index];
+        }
+        return lines;
     }
 }

@@ -6,11 +6,13 @@ import dev.tollgate.ledger.Tally;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cell's committed accounts and present prices. The arrays are by resource. A leader of the first release leaves
  * out {@code held} and all after it.
  *
+ * @param waiting the queries with no decision yet
  * @param borrowed what it holds on loan, in use or idle
  * @param capacity less unhealthy cores
  * @param loans those of its own resources that are out
@@ -18,6 +20,7 @@ import java.util.List;
  * @param usedByOthers what other cells use, as it last heard
  * @param withheld of what has moved to it, the most that queries from before the move may still use
  * @param peers the other cells
+ * @param inLine the part of {@code waiting} that is in the waiting room. A leader of an earlier release leaves it out.
  */
 public record CellReport(
         int cell,
@@ -36,15 +39,15 @@ public record CellReport(
         long[] usedByOthers,
         long[] withheld,
         List<Contact> peers,
-        List<CapacityView.ReplicaView> replicas) {
+        List<CapacityView.ReplicaView> replicas,
+        @Nullable Long inLine) {
 
     /**
      * This leader's contact with another cell.
      *
      * @param everHeard if not, {@code quietMs} counts from when this leader began
-     * @param termLeftMs until this cell may take back what it has lent to that one, or 0 if there is no such time to come
      */
-    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs, long termLeftMs) {}
+    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs) {}
 
     public CellReport {
         held = requireNonNullElse(held, new long[reserved.length]);
@@ -52,6 +55,16 @@ public record CellReport(
         withheld = requireNonNullElse(withheld, new long[reserved.length]);
         peers = requireNonNullElse(peers, List.of());
         replicas = requireNonNullElse(replicas, List.of());
+    }
+
+    /** With a cell that this leader does not know yet, it has had none. */
+    Contact contact(int other) {
+        for (Contact peer : peers) {
+            if (peer.cell() == other) {
+                return peer;
+            }
+        }
+        return new Contact(other, false, false, 0);
     }
 
     /** Joins the reports of the cells that answered. */
@@ -83,6 +96,7 @@ public record CellReport(
                 usedByOthers,
                 withheld,
                 peers,
-                states);
+                states,
+                inLine);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tollgate.admission.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.CapacityView.Figures;
@@ -25,12 +27,14 @@ final class MergedReports {
     private final Map<Integer, Witness> witnesses = new HashMap<>();
     private final List<LoanView> loans = new ArrayList<>();
     private final List<LoanView> strandedLoans = new ArrayList<>();
+    private final long waitedMs;
     private final long[] lentOut;
     private final long[] stranded;
 
     MergedReports(Estate estate, List<CellReport> reports, long waitedMs) {
         this.estate = estate;
         this.reports = reports;
+        this.waitedMs = waitedMs;
         lentOut = new long[estate.resourceCount()];
         stranded = new long[estate.resourceCount()];
         reports.forEach(report -> byCell.put(report.cell(), report));
@@ -53,7 +57,7 @@ final class MergedReports {
                 IntStream.range(0, estate.cellCount()).mapToObj(this::cell).toList();
         return new CapacityView(
                 IntStream.range(0, estate.resourceCount())
-                        .filter(estate::isOpen)
+                        .filter(this::isShown)
                         .mapToObj(this::resource)
                         .toList(),
                 cells,
@@ -61,10 +65,15 @@ final class MergedReports {
                 Problems.ofEstate(estate, cells, reports, strandedLoans));
     }
 
+    /** What has moved is counted by its heir, as withheld. A limit that was removed stays in the estate for ever. */
+    private boolean isShown(int resource) {
+        return estate.isOpen(resource) && !estate.isLifted(resource);
+    }
+
     private void addLoanOut(CellReport owner, LoanView loan) {
         int resource = estate.resourceIndex(loan.resource());
-        if (resource != Estate.NONE && !estate.isOpen(resource)) {
-            return; // The heir counts it as withheld.
+        if (resource != Estate.NONE && !isShown(resource)) {
+            return;
         }
         loans.add(loan);
         int borrower = estate.cellIndex(loan.borrower());
@@ -72,8 +81,7 @@ final class MergedReports {
             return;
         }
         lentOut[resource] += loan.amount();
-        if (!byCell.containsKey(borrower)
-                || owner.peers().stream().anyMatch(peer -> peer.cell() == borrower && peer.silent())) {
+        if (!byCell.containsKey(borrower) || owner.contact(borrower).silent()) {
             stranded[resource] += loan.amount();
             strandedLoans.add(loan);
         }
@@ -82,14 +90,32 @@ final class MergedReports {
     private void addLoansFromSilentOwners(CellReport borrower) {
         for (int index = 0; index < Math.min(estate.resourceCount(), borrower.borrowed().length); index++) {
             Resource resource = estate.resource(index);
-            if (borrower.borrowed()[index] > 0 && estate.isOpen(index) && !byCell.containsKey(resource.owner())) {
-                loans.add(new LoanView(
-                        resource.name(),
-                        nameOf(resource.owner()),
-                        nameOf(borrower.cell()),
-                        borrower.borrowed()[index]));
+            if (byCell.containsKey(resource.owner()) || !isShown(index) || usable(borrower, index) == 0) {
+                continue;
             }
+            CellReport.Contact owner = borrower.contact(resource.owner());
+            loans.add(new LoanView(
+                    resource.name(),
+                    nameOf(resource.owner()),
+                    nameOf(borrower.cell()),
+                    usable(borrower, index),
+                    owner.everHeard() ? Figures.OLD : Figures.UNKNOWN,
+                    owner.everHeard() ? (owner.quietMs() + waitedMs) / 1000.0 : null,
+                    lapsed(borrower, index),
+                    null));
         }
+    }
+
+    private boolean lapsed(CellReport borrower, int index) {
+        Resource resource = estate.resource(index);
+        return LoanOutlook.lapsed(resource, borrower.contact(resource.owner()).quietMs());
+    }
+
+    private long usable(CellReport borrower, int index) {
+        long borrowed = borrower.borrowed()[index];
+        return borrowed > 0 && lapsed(borrower, index)
+                ? LoanOutlook.leftAfterLapse(estate, index, borrowed, borrower.reserved()[index])
+                : borrowed;
     }
 
     private ResourceView resource(int index) {
@@ -99,7 +125,7 @@ final class MergedReports {
         for (CellReport report : reports) {
             if (knows(report, index)) {
                 reserved += report.reserved()[index];
-                idle += Math.max(0, report.borrowed()[index] - report.reserved()[index]);
+                idle += Math.max(0, usable(report, index) - report.reserved()[index]);
                 held += report.held()[index];
             }
         }
@@ -167,7 +193,7 @@ final class MergedReports {
                         report.leader(),
                         fenced,
                         report.live(),
-                        report.waiting(),
+                        requireNonNullElse(report.inLine(), report.waiting()),
                         report.tally().admitted(),
                         report.tally().rejected(),
                         report.replicas());
@@ -175,12 +201,7 @@ final class MergedReports {
 
     /** If not, all that it has borrowed is counted already, as stranded. */
     private static boolean hears(CellReport owner, CellReport borrower) {
-        for (CellReport.Contact peer : owner.peers()) {
-            if (peer.silent() && peer.cell() == borrower.cell()) {
-                return false;
-            }
-        }
-        return true;
+        return !owner.contact(borrower.cell()).silent();
     }
 
     /** A cell may not have taken up the latest topology yet. */

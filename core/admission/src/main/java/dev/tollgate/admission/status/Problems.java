@@ -11,9 +11,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Names what the cells' reports show to be wrong, in the words that {@code status} and the page both use. */
@@ -30,13 +27,10 @@ public final class Problems {
                 .filter(CellReport.Contact::silent)
                 .map(peer -> nameOf(estate, peer.cell()))
                 .toList();
-        found.addAll(stranded(
-                estate,
-                report.loans().stream()
-                        .filter(loan -> silent.contains(loan.borrower()))
-                        .toList(),
-                // A countdown would be logged anew each second, and be wrong by the time that it is read.
-                List.of()));
+        List<LoanView> stranded = report.loans().stream()
+                .filter(loan -> silent.contains(loan.borrower()))
+                .toList();
+        StrandedLoans.byPair(estate, stranded).forEach(pair -> found.add(pair.forTheLog()));
         found.addAll(within(estate, report));
         return found;
     }
@@ -59,7 +53,7 @@ public final class Problems {
                 }
             }
         }
-        found.addAll(stranded(estate, strandedLoans, reports));
+        StrandedLoans.byPair(estate, strandedLoans).forEach(pair -> found.add(pair.withOutlook()));
         cells.stream().filter(CellView::fenced).forEach(cell -> found.addAll(leftWith(estate, cell.name(), reports)));
         reports.forEach(report -> found.addAll(within(estate, report)));
         return found;
@@ -73,45 +67,6 @@ public final class Problems {
 
     private static Problem cellSilent(String cell) {
         return new Problem(Problem.CELL_SILENT, cell, "The cell " + cell + " does not answer.");
-    }
-
-    private static List<Problem> stranded(Estate estate, List<LoanView> loans, List<CellReport> reports) {
-        Map<String, List<LoanView>> byPair = loans.stream()
-                .collect(Collectors.groupingBy(
-                        loan -> loan.owner() + " " + loan.borrower(), TreeMap::new, Collectors.toList()));
-        List<Problem> found = new ArrayList<>();
-        for (List<LoanView> pair : byPair.values()) {
-            long millicores = total(estate, pair, Resource.Kind.COMPUTE);
-            long kbps = total(estate, pair, Resource.Kind.LINK);
-            List<String> parts = new ArrayList<>();
-            if (millicores > 0) {
-                parts.add(number(millicores / 1e3) + " cores");
-            }
-            if (kbps > 0) {
-                parts.add(number(kbps / 1e6) + " Gbit/s");
-            }
-            if (total(estate, pair, Resource.Kind.QUOTA) > 0) {
-                parts.add("some quota");
-            }
-            String borrower = pair.get(0).borrower();
-            found.add(new Problem(
-                    Problem.ROOM_STRANDED,
-                    borrower,
-                    "Stranded: " + String.join(", ", parts).replaceFirst(", ([^,]*)$", " and $1") + " that "
-                            + pair.get(0).owner() + " lent to " + borrower + "."
-                            + outlook(estate, pair.get(0), reports)));
-        }
-        return found;
-    }
-
-    private static String outlook(Estate estate, LoanView loan, List<CellReport> reports) {
-        return reports.stream()
-                .filter(report -> report.cell() == estate.cellIndex(loan.owner()))
-                .flatMap(report -> silentPeers(report).stream())
-                .filter(peer -> peer.cell() == estate.cellIndex(loan.borrower()) && peer.termLeftMs() > 0)
-                .map(peer -> " The loan lapses in " + (peer.termLeftMs() + 999) / 1000 + " s.")
-                .findFirst()
-                .orElse("");
     }
 
     /** What a fenced cell still owns, and what its heirs must still withhold. */
@@ -128,24 +83,19 @@ public final class Problems {
         }
         estate.moves().stream()
                 .filter(move -> move.formerOwner() == fenced)
-                .map(move -> estate.successor(move.from()))
-                .filter(heir -> reports.stream()
-                        .anyMatch(report -> heir < report.withheld().length && report.withheld()[heir] > 0))
-                .findFirst()
-                .ifPresent(heir -> found.add(new Problem(
-                        Problem.ROOM_STRANDED,
-                        name,
-                        "Withheld: what the fenced cell " + name + " owned, until "
-                                + estate.moveTo(heir).leasesEndInS() + " s after it moved.")));
+                .filter(move -> isWithheld(estate, estate.successor(move.from()), reports))
+                .map(move -> estate.resource(move.from()).isBudget()
+                        ? "Withheld: the budgets of the fenced cell " + name + ", until the day or month is over."
+                        : "Withheld: what the fenced cell " + name + " owned, until " + move.leasesEndInS()
+                                + " s after it moved.")
+                .distinct()
+                .forEach(message -> found.add(new Problem(Problem.ROOM_STRANDED, name, message)));
         return found;
     }
 
-    private static long total(Estate estate, List<LoanView> loans, Resource.Kind kind) {
-        return loans.stream()
-                .filter(loan ->
-                        estate.resource(estate.resourceIndex(loan.resource())).kind() == kind)
-                .mapToLong(LoanView::amount)
-                .sum();
+    private static boolean isWithheld(Estate estate, int heir, List<CellReport> reports) {
+        return !estate.isLifted(heir)
+                && reports.stream().anyMatch(report -> heir < report.withheld().length && report.withheld()[heir] > 0);
     }
 
     /** Those of the cell's own replicas, sites and links. A link is not blamed for a site at its end. */
@@ -192,7 +142,7 @@ public final class Problems {
         return report.reachable()[estate.compute(site)];
     }
 
-    private static String number(double value) {
+    static String number(double value) {
         return value >= 100
                 ? String.valueOf(Math.round(value))
                 : BigDecimal.valueOf(value)

@@ -1,8 +1,7 @@
 package dev.tollgate.admission.waiting;
 
-import dev.tollgate.admission.scheduling.Attempt;
-import dev.tollgate.admission.scheduling.GuardedPricing;
-import dev.tollgate.admission.scheduling.RunningQueries;
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.GuardedPricing;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -19,66 +18,55 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prefers a short wait to a large bill. A query's whole {@code max_wait_s} is taken to be worth as much as its admission.
- * It spends at most the first half of that on saving money, so the rest is still there for finding any room at all.
  */
-public final class CheaperLater {
-    /** A smaller saving is not worth the second plan that finds it. */
-    private static final double LEAST_USD = 1;
-
+final class CheaperLater {
     private final ResourceStates states;
     private final Timeline time;
     private final GuardedPricing pricing;
     private final RunningQueries running;
-    private final AvailableCapacity idle = new Idle();
 
-    public CheaperLater(LeaderContext context, RunningQueries running) {
+    CheaperLater(LeaderContext context, RunningQueries running) {
         states = context.states();
         time = context.time();
         pricing = context.pricing();
         this.running = running;
     }
 
-    public static long givesUpAt(Attempt attempt) {
-        return attempt.arrivedAt + (attempt.waitsUntil - attempt.arrivedAt) / 2;
-    }
-
-    /** What the query should wait for, or null if it should take this placement. It never becomes a decision. */
-    public Decision.@Nullable Rejection worthWaitingFor(Attempt attempt, Placement now) {
-        // The query that it replaces may be what fills the cheaper place.
-        if (now.usd() < LEAST_USD
-                || !attempt.mayWait()
-                || attempt.query.replaces() != null
-                || time.now() >= givesUpAt(attempt)) {
+    Decision.@Nullable Rejection worthWaitingFor(Attempt attempt, Placement now, long until) {
+        if (now.usd() < WaitingRules.LEAST_SAVING_USD || time.now() >= until) {
             return null;
         }
-        if (!(pricing.plan(attempt.query, attempt.value, idle) instanceof Verdict.Place place)) {
+        if (!(pricing.plan(attempt.query, attempt.value, new Idle()) instanceof Verdict.Place place)) {
             return null;
         }
         Placement later = place.admission().placement();
         double saving = now.usd() - later.usd();
         List<Decision.Blocker> full = new ArrayList<>();
         long wait = Math.max(
-                timeUntilFree(later.reserved().millicores(), full),
-                timeUntilFree(later.reserved().kbps(), full));
-        if (saving < LEAST_USD
+                timeUntilFree(attempt, later.reserved().millicores(), full),
+                timeUntilFree(attempt, later.reserved().kbps(), full));
+        if (saving < WaitingRules.LEAST_SAVING_USD
                 || full.isEmpty()
-                || wait > givesUpAt(attempt) - time.now()
-                || saving < attempt.value * pricing.usdPerValue() * wait / (attempt.waitsUntil - attempt.arrivedAt)) {
+                || wait > until - time.now()
+                || saving < attempt.value * pricing.usdPerValue() * wait / attempt.longestWait()) {
             return null;
         }
         String message = "It waits for " + full.get(0).resource() + ", which saves $" + Math.round(saving) + ".";
         return new Decision.Rejection(attempt.query.id(), Reasons.CONGESTED, true, null, full, message);
     }
 
-    private long timeUntilFree(Map<String, Long> amounts, List<Decision.Blocker> full) {
+    private long timeUntilFree(Attempt attempt, Map<String, Long> amounts, List<Decision.Blocker> full) {
         long longest = 0;
         for (Map.Entry<String, Long> amount : amounts.entrySet()) {
             ResourceState state = states.named(amount.getKey());
             if (amount.getValue() > state.free()) {
+                if (state.ownerSilent()) {
+                    return Timeline.NEVER;
+                }
                 full.add(new Decision.Blocker(amount.getKey(), amount.getValue(), state.free()));
-                // With no word of what runs there, it is taken to be like what has been asked of it.
-                long unknown = (long) (state.demand.meanDurationS() * Timeline.SECOND);
-                longest = Math.max(longest, running.timeUntilFree(state, amount.getValue(), unknown));
+                long lacking = amount.getValue() - Holds.unreserved(state);
+                longest = Math.max(
+                        longest, running.forecast(state, lacking, attempt).at() - time.now());
             }
         }
         return longest;
@@ -103,7 +91,7 @@ public final class CheaperLater {
 
         @Override
         public boolean reachable(int resource) {
-            return states.reachable(resource) && !states.get(resource).ownerSilent;
+            return states.reachable(resource);
         }
     }
 }

@@ -1,141 +1,227 @@
 package dev.tollgate.admission.waiting;
 
-import dev.tollgate.admission.scheduling.Attempt;
-import dev.tollgate.admission.scheduling.RunningQueries;
-import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.waiting.RunningQueries.Forecast;
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.Resource;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Room that is held for a large waiting query, so that a stream of small ones cannot starve it. Held room is idle, so a
- * query gets it only if it can start in time, and if the value that is turned away meanwhile is within its allowance.
- * Both are judged again at each of its plans. A query holds one resource, and a resource is held for one query.
+ * Room that is held for a large waiting query, so that a stream of small ones cannot starve it. It is given a start, by the
+ * planned ends of the running queries, and free room is held only as far as those ends will not provide. A resource is
+ * held for one query, and each of its plans judges the hold again.
  */
-public final class Holds {
-    /** A query may cost others this many times its own value, over its whole wait. */
-    private static final double ALLOWANCE = 30;
+final class Holds {
+    private static final class Hold {
+        final Attempt holder;
+        /** Of what it will take, the resources that it has lacked. */
+        Claims needs = Claims.NONE;
 
-    /** Below this multiple of the usual query, one release is enough, and the order of the line settles it. */
-    private static final double LARGE = 1.5;
+        long start;
+        /** What those that go before it in the line may still take. */
+        double passingCores;
 
-    /** Queries that come earlier than this many of their own durations before the start will have gone again. */
-    private static final double NOTICE = 4;
-
-    private static final long SOONEST = 2 * Timeline.SECOND;
-    private static final long LATEST = 60 * Timeline.SECOND;
-
-    /** Other cells' demand is guessed from their use, as at most this many times this cell's. */
-    private static final double MOST_UNSEEN = 10;
-
-    private record Hold(Attempt attempt, ResourceState stock, long needed, long since, double costPerS) {}
+        Hold(Attempt holder) {
+            this.holder = holder;
+            passingCores = holder.query.cores();
+        }
+    }
 
     private final ResourceStates states;
     private final Timeline time;
     private final RunningQueries running;
+    private final FairOrder order;
     private final Map<Integer, Hold> byResource = new HashMap<>();
-    private final Map<Attempt, Hold> byHolder = new HashMap<>();
+    private final Map<Attempt, Hold> byHolder = new LinkedHashMap<>();
 
-    public Holds(LeaderContext context, RunningQueries running) {
-        states = context.states();
-        time = context.time();
+    Holds(ResourceStates states, Timeline time, RunningQueries running, FairOrder order) {
+        this.states = states;
+        this.time = time;
         this.running = running;
+        this.order = order;
     }
 
-    /** Holds what the query lacks most, if that is worth it. */
-    void consider(Attempt attempt, List<Decision.Blocker> blockers) {
-        // Held room is idle room, so a query first tries its luck for a fifth of the time that it may wait.
-        long luck = Math.max(SOONEST, Math.min(LATEST, (attempt.waitsUntil - attempt.arrivedAt) / 5));
-        if (time.now() - attempt.arrivedAt < luck) {
+    /** Makes, renews or ends the hold of a query that was refused. It must fit in time, afford that, and be worth it. */
+    void consider(Attempt attempt, List<Decision.Blocker> blockers, Supplier<Claims> plan) {
+        Hold old = byHolder.get(attempt);
+        if (old == null && blockers.stream().noneMatch(blocker -> couldHelp(attempt, blocker))) {
             return;
         }
-        for (Decision.Blocker blocker : blockers) {
-            ResourceState state = states.named(blocker.resource());
-            if (blocker.needed() > state.free() + 1) {
-                Hold hold = new Hold(attempt, state, blocker.needed(), time.now(), costPerS(state));
-                if (couldHelp(hold, blockers.size()) && isWorthIt(hold)) {
-                    byHolder.put(attempt, hold);
-                    byResource.put(state.index, hold);
-                    grow(state);
-                }
+        giveBack(attempt);
+        Claims claims = states.without(running.allReleasedBy(attempt.waitsUntil), plan);
+        Claims lacking = claims.map((resource, amount) -> amount - states.free(resource));
+        Claims needs = claims.map((resource, amount) -> canBeHeld(states.get(resource))
+                        && (lacking.amountOf(resource) > 0 || (old != null && old.needs.amountOf(resource) > 0))
+                ? amount
+                : 0);
+        long start = time.now();
+        double cost = 0;
+        boolean lacksAny = false;
+        for (int resource : needs.resources()) {
+            ResourceState state = states.get(resource);
+            if (!isOpenTo(attempt, state)) {
+                return;
+            }
+            long missing = lacking.amountOf(resource) - state.held();
+            Forecast forecast = running.forecast(state, missing, attempt);
+            start = Math.max(start, forecast.at());
+            cost += forecast.cost();
+            lacksAny |= missing > 0;
+        }
+        // The second plan is at the prices that the query will meet, when all but its own room may be taken.
+        if (lacksAny
+                && isWorthIt(attempt, new Forecast(start, cost))
+                && states.without(lacking, plan).size() > 0) {
+            take(old != null ? old : new Hold(attempt), needs, start);
+        }
+    }
+
+    void giveBack(Attempt attempt) {
+        Hold hold = byHolder.isEmpty() ? null : byHolder.remove(attempt);
+        if (hold != null) {
+            for (int resource : hold.needs.resources()) {
+                byResource.remove(resource);
+                states.get(resource).setHeld(0);
+            }
+        }
+    }
+
+    /** Follows a change of the resource. Returns the holder if it now has all that it needs. */
+    @Nullable
+    Attempt review(ResourceState state) {
+        Hold hold = byResource.get(state.index);
+        if (hold == null) {
+            return null;
+        }
+        long wanted = hold.needs.amountOf(state.index) - running.releasedBy(state, hold.start);
+        long held = Math.max(0, Math.min(wanted, unreserved(state)));
+        if (held != state.held()) {
+            state.setHeld(held);
+        }
+        Claims lacking = hold.needs.map((resource, amount) -> amount - unreserved(states.get(resource)));
+        return lacking.size() == 0 ? hold.holder : null;
+    }
+
+    /** The held room that the query may be planned on. */
+    Claims lentTo(Attempt attempt) {
+        Claims lent = Claims.NONE;
+        if (!byHolder.isEmpty()) {
+            for (Hold hold : byHolder.values()) {
+                lent = lends(hold, attempt) ? lent.plus(heldBy(hold)) : lent;
+            }
+        }
+        return lent;
+    }
+
+    long freeFor(Attempt attempt, ResourceState state) {
+        Hold hold = state.held() == 0 ? null : byResource.get(state.index);
+        return hold != null && lends(hold, attempt) ? unreserved(state) : state.free();
+    }
+
+    /** Call it before the claims count against the room. */
+    void booked(Attempt attempt, Claims claims) {
+        for (int claim = 0; claim < claims.size() && !byResource.isEmpty(); claim++) {
+            Hold hold = byResource.get(claims.resources()[claim]);
+            if (hold != null && claims.amounts()[claim] > states.free(claims.resources()[claim])) {
+                hold.passingCores -= attempt.query.cores();
                 return;
             }
         }
     }
 
-    public void giveBack(Attempt attempt) {
-        Hold hold = byHolder.isEmpty() ? null : byHolder.remove(attempt);
-        if (hold != null) {
-            attempt.holdingCost += hold.costPerS * (time.now() - hold.since) / Timeline.SECOND;
-            byResource.remove(hold.stock.index);
-            hold.stock.held = 0;
-            states.touch(hold.stock);
-        }
-    }
-
-    /** Gives up what is held for queries of lower value, where it stands in this one's way. Returns whether any was. */
-    public boolean giveWayTo(Attempt attempt, List<Decision.Blocker> blockers) {
-        boolean any = false;
+    /** A rejection for want of held room comes out of the holder's allowance.  */
+    void rejected(Attempt attempt, List<Decision.Blocker> blockers) {
         for (int i = 0; i < blockers.size() && !byResource.isEmpty(); i++) {
-            Hold hold = byResource.get(states.named(blockers.get(i).resource()).index);
-            if (hold != null && attempt.value > (attempt.mayWait() ? hold.attempt.value : allowanceOf(hold.attempt))) {
-                giveBack(hold.attempt);
-                any = true;
+            ResourceState blocked = states.named(blockers.get(i).resource());
+            ResourceState state = states.poolsOf(blocked).stream().findFirst().orElse(blocked);
+            Hold hold = byResource.get(state.index);
+            long missing = blockers.get(i).needed() - blockers.get(i).free();
+            if (hold != null && state.held() > Math.max(0, missing - 1) && !lends(hold, attempt)) {
+                hold.holder.holdingCost += attempt.value;
+                return;
             }
         }
-        return any;
-    }
-
-    /** Takes what has fallen free. Returns the holder if it now has all that it needs. */
-    @Nullable
-    Attempt grow(ResourceState state) {
-        Hold hold = byResource.get(state.index);
-        long more = hold == null ? 0 : Math.min(hold.needed - state.held, state.free());
-        if (hold == null || more <= 0) {
-            return null;
-        }
-        state.held += more;
-        states.touch(state);
-        return state.held == hold.needed ? hold.attempt : null;
     }
 
     /** By the resource's name. */
     Map<String, Long> heldFor(Attempt attempt) {
+        Map<String, Long> held = new TreeMap<>();
         Hold hold = byHolder.get(attempt);
-        return hold == null ? Map.of() : Map.of(hold.stock.resource.name(), hold.stock.held);
+        for (int resource : (hold == null ? Claims.NONE : hold.needs).resources()) {
+            held.put(
+                    states.get(resource).resource().name(), states.get(resource).held());
+        }
+        return held;
     }
 
-    /** Of several full links, one is no use alone. Money does not fall free, and guaranteed cores are not there to hold. */
-    private boolean couldHelp(Hold hold, int blockers) {
-        Resource resource = hold.stock.resource;
-        return !byResource.containsKey(hold.stock.index)
-                && (resource.kind() != Resource.Kind.LINK || blockers == 1)
-                && !resource.isBudget()
-                && !states.estate().hasGuarantees(resource.name())
-                && hold.needed <= hold.stock.capacity()
-                && hold.needed >= LARGE * hold.stock.demand.meanAmount();
+    private void take(Hold hold, Claims needs, long start) {
+        hold.needs = needs;
+        hold.start = start;
+        byHolder.put(hold.holder, hold);
+        for (int resource : needs.resources()) {
+            Hold lesser = byResource.get(resource);
+            if (lesser != null) {
+                giveBack(lesser.holder);
+            }
+            byResource.put(resource, hold);
+            review(states.get(resource));
+        }
     }
 
-    private boolean isWorthIt(Hold hold) {
-        double noticeS = NOTICE * hold.stock.demand.meanDurationS();
-        long start = running.timeUntilFree(hold.stock, hold.needed, (long) (noticeS * Timeline.SECOND));
-        double startS = (double) start / Timeline.SECOND;
-        return start <= hold.attempt.waitsUntil - time.now()
-                && startS <= noticeS
-                && startS * hold.costPerS <= allowanceOf(hold.attempt);
+    /** It spares most queries the plans. Where the next release is enough by itself, the order of the line settles it. */
+    private boolean couldHelp(Attempt attempt, Decision.Blocker blocker) {
+        ResourceState state = states.named(blocker.resource());
+        long missing = blocker.needed() - blocker.free();
+        return missing > 1
+                && isOpenTo(attempt, state)
+                && blocker.needed() > running.nextRelease(state)
+                && isWorthIt(attempt, running.forecast(state, missing - state.held(), attempt));
+    }
+
+    private static boolean isWorthIt(Attempt attempt, Forecast forecast) {
+        return forecast.at() <= attempt.waitsUntil && forecast.cost() <= allowanceOf(attempt);
+    }
+
+    /** A site with guarantees is held through its pools, which leaves other tenants' guarantees alone. */
+    private boolean canBeHeld(ResourceState state) {
+        return states.poolsOf(state).isEmpty() && !state.resource().isBudget();
+    }
+
+    private boolean isOpenTo(Attempt attempt, ResourceState state) {
+        Hold hold = byResource.get(state.index);
+        return hold == null || attempt.value > hold.holder.value;
+    }
+
+    private boolean lends(Hold hold, Attempt attempt) {
+        Attempt holder = hold.holder;
+        if (attempt == holder || attempt.value > allowanceOf(holder)) {
+            return true;
+        }
+        // A hold is no way to jump the line, but those of no higher value cannot pass it for ever.
+        return attempt.mayWait()
+                && (attempt.value > holder.value
+                        || (attempt.query.cores() <= hold.passingCores && order.goesBefore(attempt, holder)));
+    }
+
+    private Claims heldBy(Hold hold) {
+        return hold.needs.map((resource, needed) -> states.get(resource).held());
+    }
+
+    /** What would be free if nothing were held. */
+    static long unreserved(ResourceState state) {
+        return Math.max(0, state.attainable() - state.need() + state.held());
     }
 
     private static double allowanceOf(Attempt attempt) {
-        return ALLOWANCE * attempt.value - attempt.holdingCost;
-    }
-
-    private static double costPerS(ResourceState state) {
-        return state.demand.valuePerS() * Math.min(MOST_UNSEEN, 1 + state.usedByOthers / (state.reserved + 1.0));
+        return WaitingRules.ALLOWANCE * attempt.value - attempt.holdingCost;
     }
 }

@@ -1,12 +1,14 @@
 package dev.tollgate.admission.waiting;
 
-import dev.tollgate.admission.scheduling.Attempt;
-import dev.tollgate.admission.scheduling.RunningQueries;
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.status.WaitingQuery;
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Reasons;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,32 +19,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Queries that wait, and who is to be planned again next. Each stands in the {@link WaitingLine} of every resource that
- * blocked it. Prices fall without any release, so each is also due after a nap.
+ * blocked it. Prices fall without any release, so each is also due after a nap. The pipeline tells it of every
+ * booking and every end, since the order and the held room rest on what runs.
  */
 public final class WaitingRoom {
-    /** Naps end on these ticks, so that those who wake together are planned in their order. */
-    private static final long TICK = Timeline.SECOND;
-
-    private static final long LONGEST_NAP = 20 * Timeline.SECOND;
-    /** A crowd naps longer, so that it costs about 100 plans a second, or a twentieth of the leader's time. */
-    private static final long NAP_PER_QUERY = 10 * Timeline.MILLISECOND;
-
-    private static final int NAP_PER_PLANNING_TIME = 20;
-
     private record Stay(List<WaitingLine> lines, Timeline.Timeout nap, Timeline.Timeout end) {}
 
     private final ResourceStates states;
     private final Timeline time;
     private final RunningQueries running;
+    private final FairOrder order;
     private final Holds holds;
+    private final CheaperLater cheaperLater;
     private final Consumer<Attempt> onTimeUp;
 
     private final Map<Attempt, Stay> stays = new HashMap<>();
-    private final Map<String, Integer> countsByTenant = new HashMap<>();
     private final Map<Integer, WaitingLine> lines = new HashMap<>();
     private final Set<WaitingLine> offering = new LinkedHashSet<>();
     private final Set<Attempt> cutOff = new LinkedHashSet<>();
@@ -52,13 +48,35 @@ public final class WaitingRoom {
     private @Nullable Attempt lastOffered;
     private @Nullable WaitingLine lastOffering;
 
-    public WaitingRoom(LeaderContext context, RunningQueries running, Holds holds, Consumer<Attempt> onTimeUp) {
+    public WaitingRoom(LeaderContext context, Consumer<Attempt> onTimeUp) {
         states = context.states();
         time = context.time();
-        this.running = running;
-        this.holds = holds;
         this.onTimeUp = onTimeUp;
-        due = new RankedQueue(running);
+        running = new RunningQueries(states, time);
+        order = new FairOrder(running);
+        holds = new Holds(states, time, running, order);
+        cheaperLater = new CheaperLater(context, running);
+        due = new RankedQueue(order);
+    }
+
+    /** The held room that the query may be planned on. */
+    public Claims lentTo(Attempt attempt) {
+        return holds.lentTo(attempt);
+    }
+
+    /**
+     * Holds room for a refused query, if that helps.
+     *
+     * @param plan what the query would take of the room as it then stands, or nothing if it would be refused
+     */
+    public void holdRoom(Attempt attempt, Decision.Rejection refusal, Supplier<Claims> plan) {
+        holds.consider(attempt, refusal.blockedBy(), plan);
+    }
+
+    /** What the query should wait for until then, or null if it should take this placement. It never becomes a decision. */
+    public Decision.@Nullable Rejection cheaperBy(long until, Attempt attempt, Placement placement) {
+        holds.giveBack(attempt);
+        return cheaperLater.worthWaitingFor(attempt, placement, until);
     }
 
     public void add(Attempt attempt, Decision.Rejection refusal, long until) {
@@ -68,10 +86,8 @@ public final class WaitingRoom {
         List<WaitingLine> itsLines = refusal.blockedBy().stream()
                 .map(blocker -> lineOf(states.named(blocker.resource())))
                 .toList();
-        boolean lacksRoom =
-                refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.OVER_QUOTA);
-        if (lacksRoom && itsLines.stream().noneMatch(line -> line.hasMoreValuableThan(attempt))) {
-            holds.consider(attempt, refusal.blockedBy());
+        if (attempt.waits++ == 0) {
+            order.join(attempt);
         }
         for (int i = 0; i < itsLines.size(); i++) {
             itsLines.get(i).add(attempt, refusal.blockedBy().get(i).needed());
@@ -79,9 +95,8 @@ public final class WaitingRoom {
         if (refusal.reason().equals(Reasons.UNREACHABLE)) {
             cutOff.add(attempt);
         }
-        int crowd = countsByTenant.merge(attempt.query.tenant(), 1, Integer::sum) * countsByTenant.size();
-        long napEnd = time.now() + nap(attempt, until - time.now(), crowd);
-        napEnd -= Math.floorMod(napEnd, TICK);
+        long napEnd = time.now() + nap(attempt, until - time.now());
+        napEnd -= Math.floorMod(napEnd, WaitingRules.TICK);
         Timeline.Timeout nap = napEnd < until ? time.timeout(napEnd, () -> due.add(attempt)) : Timeline.Timeout.NONE;
         // Only the last nap needs the second timer, and a cancelled timer stays in memory until it is due.
         Timeline.Timeout end =
@@ -97,20 +112,44 @@ public final class WaitingRoom {
             stay.end.cancel();
             due.remove(attempt);
             cutOff.remove(attempt);
-            countsByTenant.computeIfPresent(attempt.query.tenant(), (tenant, count) -> count == 1 ? null : count - 1);
+        }
+    }
+
+    /** Call it before the claims count against the room. */
+    public void booked(Attempt attempt, Claims claims) {
+        holds.giveBack(attempt);
+        holds.booked(attempt, claims);
+        running.add(attempt, claims);
+        if (attempt.waits > 0) {
+            order.hadTurn(attempt);
+        }
+    }
+
+    /** Its booking or its lease has ended. */
+    public void released(String id) {
+        running.remove(id);
+    }
+
+    public void rejected(Attempt attempt, Decision.Rejection refusal) {
+        holds.giveBack(attempt);
+        holds.rejected(attempt, refusal.blockedBy());
+    }
+
+    public void finished(Attempt attempt) {
+        if (attempt.waits > 0) {
+            remove(attempt);
+            holds.giveBack(attempt);
+            order.leave(attempt);
         }
     }
 
     /** Held room grows first, and what is left is offered to the line. */
     public void review(ResourceState state) {
-        if (stays.isEmpty()) {
-            return;
-        }
-        Attempt holder = holds.grow(state);
+        Attempt holder = holds.review(state);
         if (holder != null && stays.containsKey(holder)) {
             due.add(holder);
         }
-        WaitingLine line = lines.get(state.index);
+        WaitingLine line = stays.isEmpty() ? null : lines.get(state.index);
         if (line != null && line.review()) {
             offering.add(line);
         }
@@ -125,6 +164,10 @@ public final class WaitingRoom {
         return !due.isEmpty() || !offering.isEmpty();
     }
 
+    public int size() {
+        return stays.size();
+    }
+
     /** The first in order of those that are due, or are offered room. It stays until it is removed. */
     public @Nullable Attempt next() {
         lastOffered = due.first();
@@ -134,7 +177,7 @@ public final class WaitingRoom {
             Attempt first = line.next();
             if (first == null) {
                 each.remove();
-            } else if (lastOffered == null || due.goesBefore(first, lastOffered)) {
+            } else if (lastOffered == null || order.goesBefore(first, lastOffered)) {
                 lastOffered = first;
                 lastOffering = line;
             }
@@ -149,20 +192,21 @@ public final class WaitingRoom {
         return waiting.stream()
                 .map(attempt -> new WaitingQuery(
                         attempt.query,
-                        (double) Math.max(0, time.now() - attempt.arrivedAt) / Timeline.SECOND,
+                        (double) (time.now() - attempt.arrivedAt) / Timeline.SECOND,
                         attempt.lastSetback,
                         holds.heldFor(attempt)))
                 .toList();
     }
 
     /** A quarter of the wait so far or of what is left, since a last plan alone may find the room just gone. */
-    private long nap(Attempt attempt, long left, int crowd) {
-        long usual = Math.min(LONGEST_NAP, Math.min(time.now() - attempt.arrivedAt, 2 * left) / 4);
-        long fair = crowd * Math.max(NAP_PER_QUERY, NAP_PER_PLANNING_TIME * attempt.planningTime);
-        return TICK + Math.max(usual, fair);
+    private long nap(Attempt attempt, long left) {
+        long usual = Math.min(WaitingRules.LONGEST_NAP, Math.min(time.now() - attempt.arrivedAt, 2 * left) / 4);
+        long planning = Math.max(WaitingRules.LEAST_PLANNING_TIME, attempt.planningTime);
+        long fair = WaitingRules.NAP_PER_PLANNING_TIME * planning * order.crowdLike(attempt);
+        return WaitingRules.TICK + Math.max(usual, fair);
     }
 
     private WaitingLine lineOf(ResourceState state) {
-        return lines.computeIfAbsent(state.index, resource -> new WaitingLine(state, running));
+        return lines.computeIfAbsent(state.index, resource -> new WaitingLine(state, order, holds));
     }
 }

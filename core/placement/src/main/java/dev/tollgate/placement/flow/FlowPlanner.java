@@ -88,7 +88,8 @@ public final class FlowPlanner implements Planner {
         if (excess <= value) {
             return place(demand, best, room, present, excess, value);
         }
-        BigDecimal needed = Messages.roundedUp(excess);
+        double charge = Math.max(0, cost - tally.of(best.parts()).cost(idle));
+        BigDecimal needed = Messages.roundedUp(tariff.valueNeeded(demand.query, excess, charge));
         List<Decision.Blocker> dear = blockers.dear(room, present, idle, excess, best, ideal);
         return new Verdict.Refuse(new Decision.Rejection(
                 demand.query.id(),

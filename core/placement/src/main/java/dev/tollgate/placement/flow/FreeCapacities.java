@@ -14,9 +14,14 @@ final class FreeCapacities {
         return new Empty(resource -> estate.resource(resource).capacity(), resource -> true);
     }
 
+    /** Likewise, less what the room sets aside for other tenants. */
+    static AvailableCapacity asBuilt(Estate estate, AvailableCapacity room) {
+        return new Empty(resource -> estate.resource(resource).capacity() - room.setAside(resource), resource -> true);
+    }
+
     /** Nothing runs, and what can be reached is healthy. */
     static AvailableCapacity asBuiltWithinReach(Estate estate, AvailableCapacity room) {
-        return new Empty(resource -> estate.resource(resource).capacity(), room::reachable);
+        return new Empty(asBuilt(estate, room)::capacity, room::reachable);
     }
 
     /** Nothing runs, and what is broken stays so. */

@@ -16,7 +16,6 @@ final class RefusalReasons {
     private final Blockers blockers;
     private final Messages messages;
     private final FlowTotals tally;
-    private final AvailableCapacity asBuilt;
 
     RefusalReasons(FlowNetwork network, Solver solver, FlowTotals tally, Blockers blockers, Messages messages) {
         this.solver = solver;
@@ -24,14 +23,14 @@ final class RefusalReasons {
         this.blockers = blockers;
         this.messages = messages;
         estate = network.estate;
-        asBuilt = FreeCapacities.asBuilt(estate);
     }
 
     Rejection explain(FlowDemand planned, AvailableCapacity room, SolverOutcome failed) {
         FlowDemand demand = planned.asAsked();
+        AvailableCapacity asBuilt = FreeCapacities.asBuilt(estate, room);
         SolverOutcome ideal = solver.solve(demand, asBuilt, Bill.UNWEIGHTED);
         if (ideal.impossible()) {
-            return forGood(demand, ideal);
+            return forGood(demand, asBuilt, ideal);
         }
         Rejection cutOff = unreachable(demand, room, ideal);
         if (cutOff != null) {
@@ -50,7 +49,7 @@ final class RefusalReasons {
                 failed.impossible() ? messages.noCapacity(full) : messages.notFound(full));
     }
 
-    private Rejection forGood(FlowDemand demand, SolverOutcome ideal) {
+    private Rejection forGood(FlowDemand demand, AvailableCapacity asBuilt, SolverOutcome ideal) {
         SolverOutcome unlimited =
                 demand.hasBudget() ? solver.solve(demand.withoutBudget(), asBuilt, Bill.UNWEIGHTED) : ideal;
         if (!unlimited.impossible()) {

@@ -2,7 +2,7 @@ package dev.tollgate.replica.activity;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.waiting.WaitingQuery;
+import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Footprint;

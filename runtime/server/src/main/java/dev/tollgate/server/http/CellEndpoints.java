@@ -5,7 +5,6 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.TopologyView;
@@ -52,11 +51,8 @@ final class CellEndpoints {
             if (cell == Estate.NONE) {
                 return Response.problem(503, "", "No cell answers. Ask again shortly.");
             }
-            // The first release can name a cell only by one of its sites.
-            String suffix = estate.hasLevel(FeatureLevel.ONE) || estate.homeOfSite(site) == cell
-                    ? estate.suffix(site, cell)
-                    : estate.suffixOf(cell);
-            return Response.ok(new Home(suffix, estate.cells().get(cell).name()));
+            return Response.ok(
+                    new Home(estate.suffix(site, cell), estate.cells().get(cell).name()));
         });
     }
 
@@ -72,9 +68,6 @@ final class CellEndpoints {
     }
 
     private CompletableFuture<Response> assign(String cell, Assignment assignment, long base, Deadline deadline) {
-        if (!cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            throw new InvalidInputException("", "Nothing can move until every replica and agent runs this release.");
-        }
         long version = base >= 0 ? base : cluster.estate().charter().version();
         // What moves takes no work until every cell knows of that, so nothing is begun while one is silent.
         return cluster.lacking(cluster.estate().charter().version(), cell)

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.scheduling.Takeovers;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.InvalidInputException;
@@ -75,14 +74,6 @@ final class QueryEndpoints {
             request = op.request(caller, deadline);
         } catch (HttpRefusal refusal) {
             counted.accept(refusal.response());
-            return;
-        }
-        try {
-            if (op.query() != null) {
-                Takeovers.checkLevel(op.query(), cluster.estate());
-            }
-        } catch (InvalidInputException early) {
-            counted.accept(Response.problem(400, early.field(), early.problem()));
             return;
         }
         Runnable ask = () -> askHome(

@@ -1,10 +1,10 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.liveness.Agent;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
@@ -17,6 +17,7 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -86,7 +87,8 @@ public final class Switchboard implements Agent.Network {
 
     /** Makes this process answer the probes for its site, with the healthy millicores of that moment, if known. */
     public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
-        Agent siteAgent = new Agent(config.site(), this);
+        long run = new SecureRandom().nextLong();
+        Agent siteAgent = new Agent(config.site(), this, () -> new ClockReading(run, Monotonic.micros()));
         agent = message -> healthyMillicores.get().ifPresent(healthy -> siteAgent.receive(message, healthy));
     }
 
@@ -121,7 +123,7 @@ public final class Switchboard implements Agent.Network {
                 done.accept(reply.answer());
             });
         } else {
-            done.accept(Leader.OVERLOADED);
+            done.accept(Answer.OVERLOADED);
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tollgate.server.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,7 +70,7 @@ class ThrottleTest {
     @Test
     void heedsALeadersRefusalForAMoment() {
         IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter("t", 0));
-        throttle.leave("t", Leader.OVERLOADED, 0, 5);
+        throttle.leave("t", Answer.OVERLOADED, 0, 5);
 
         assertThat(throttle.enter("t", 6)).isFalse();
         assertThat(throttle.enter("t", 100)).isTrue();
@@ -80,7 +79,7 @@ class ThrottleTest {
     @Test
     void refusesOnlyTheTenantsThatHaveMuchOpen() {
         IntStream.range(0, 1000).forEach(op -> throttle.enter("flood" + op % 2, 0));
-        throttle.leave("flood0", Leader.OVERLOADED, 0, 5);
+        throttle.leave("flood0", Answer.OVERLOADED, 0, 5);
 
         assertThat(IntStream.range(0, 50)).allMatch(op -> throttle.enter("light", 6));
         assertThat(throttle.enter("flood0", 6)).isFalse();

@@ -54,10 +54,7 @@ class WireNamesTest {
     }
 
     @Test
-    void onlyLevelZeroIsWrittenAsTheFirstReleaseReadsIt() {
-        assertThat(Binary.decode(Binary.encode(CONFIG.foundedAt(FeatureLevel.ZERO)), Map.class)
-                        .keySet())
-                .hasToString("[version, topology, cells, resources]");
+    void theFirstReleaseCannotReadAConfiguration() {
         assertThatThrownBy(() -> Binary.decode(Binary.encode(CONFIG), Map.class))
                 .isInstanceOf(UncheckedIOException.class);
         assertThat(Binary.decode(Binary.encode(CONFIG), ClusterConfig.class)).isEqualTo(CONFIG);

@@ -3,13 +3,14 @@ package dev.tollgate.benchmarks.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.model.CellLayout;
@@ -144,12 +145,12 @@ public final class WaitingCost implements Outbox, Agent.Network {
 
     @Override
     public void sendToSite(String site, Message.Probe probe) {
-        new Agent(site, this).receive(probe, Agent.FULLY_HEALTHY);
+        new Agent(site, this, () -> new ClockReading(0, 0)).receive(probe, Agent.FULLY_HEALTHY);
     }
 
     @Override
     public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
-        new Agent(neighbour, this).receive(crossing, Agent.FULLY_HEALTHY);
+        new Agent(neighbour, this, () -> new ClockReading(0, 0)).receive(crossing, Agent.FULLY_HEALTHY);
     }
 
     @Override

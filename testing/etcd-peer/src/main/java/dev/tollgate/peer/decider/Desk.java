@@ -135,7 +135,8 @@ final class Desk implements AutoCloseable {
                 byResource(resource -> 0),
                 byResource(resource -> 0),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     private long[] byResource(IntToLongFunction figure) {

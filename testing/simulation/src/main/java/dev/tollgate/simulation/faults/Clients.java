@@ -3,7 +3,6 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.replay.world.Scheduler;
@@ -31,9 +30,7 @@ final class Clients {
     /** Starts one query, from a client that knows this version of the estate. */
     void arrive(Estate estate) {
         int site = dice.below(estate.siteCount());
-        int anyHome = estate.hasLevel(FeatureLevel.ONE) && dice.chance(0.2)
-                ? dice.below(estate.cellCount())
-                : estate.homeOfSite(site);
+        int anyHome = dice.chance(0.2) ? dice.below(estate.cellCount()) : estate.homeOfSite(site);
         String id = "q" + sent.size() + (dice.chance(0.8) ? estate.suffix(site, anyHome) : "");
         Client client = new Client(site, estate.homeOf(id), queries.next(id, estate));
         sent.add(client.query);
@@ -47,8 +44,9 @@ final class Clients {
             Query successor = queries.next(QueryId.tagged(id, "." + move), estate)
                     .withTenant(client.query.tenant())
                     .withReplaces(id);
-            if (estate.hasLevel(FeatureLevel.ONE) && estate.homeOf(successor.id()) == client.home) {
-                world.scheduler().after(dice.span(0.001, 4), new Client(site, client.home, successor)::submit);
+            if (estate.homeOf(successor.id()) == client.home) {
+                Client mover = new Client(site, client.home, successor);
+                world.scheduler().after(dice.span(0.001, 4), dice.chance(0.7) ? mover::submit : mover::submitAndForget);
             }
         }
         while (dice.chance(0.4)) {
@@ -107,7 +105,7 @@ final class Clients {
         void submit() {
             calls.repeat(site, home, new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS), answer -> {
                 if (answer instanceof Answer.Recorded recorded
-                        && recorded.record().mayRun()) {
+                        && recorded.record().held()) {
                     runUntil(world.scheduler().now() + dice.span(0.05, 8));
                 }
                 // A twin of another tenant may have won the ID that this one would replace.
@@ -116,6 +114,11 @@ final class Clients {
                         || (answer instanceof Answer.Invalid invalid
                                 && invalid.field().equals("replaces"));
             });
+        }
+
+        /** It may well give up waiting before the query is decided. */
+        void submitAndForget() {
+            sendOnce(new Request.Submit(query, dice.chance(0.5) ? 1 : Calls.SUBMIT_TIMEOUT_MS));
         }
 
         void sendOnce(Request request) {

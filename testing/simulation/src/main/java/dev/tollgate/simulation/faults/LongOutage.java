@@ -3,7 +3,6 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.replay.world.LeaderProcess;
@@ -75,8 +74,7 @@ final class LongOutage {
     /** The cell runs on, and its holders renew. Loans that never lapse rest on the operator's word, so there must be none. */
     private void fenceByMistake(ReplicaGroup victim, ReplicaGroup asked) {
         Estate estate = victim.books().estate();
-        if (estate.hasLevel(FeatureLevel.ONE)
-                && estate.charter().resources().stream().noneMatch(name -> name.contains(":"))) {
+        if (estate.charter().resources().stream().noneMatch(name -> name.contains(":"))) {
             world.ask(asked.siteOf(0), asked.cell(), new Request.Fence(victim.name()), answer -> {});
         }
     }

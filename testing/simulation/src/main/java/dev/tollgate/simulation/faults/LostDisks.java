@@ -1,7 +1,6 @@
 package dev.tollgate.simulation.faults;
 
 import dev.tollgate.ledger.Snapshot;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
@@ -38,7 +37,6 @@ final class LostDisks {
         Scheduler scheduler = world.scheduler();
         if (victim.isStopped()
                 || operator.running().size() < 2
-                || backup.charter().featureLevel() < FeatureLevel.ONE
                 || backup.lastSeq() == victim.books().lastSeq()) {
             return false;
         }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Amends the topology, adds cells, moves sites and quotas, and stops, fences and replaces cells. */
 final class Operator {
@@ -91,9 +92,27 @@ final class Operator {
     }
 
     void move() {
+        move(RandomQueries.LONGEST_LEASE_S);
+    }
+
+    /** With null, it gives no word on when leases end, as it need not while the former owners run. */
+    void move(@Nullable Integer leasesEndInS) {
         List<String> sites =
                 latest().topology().sites().stream().map(Site::name).toList();
-        assign(dice.some(sites, 3), dice.chance(0.5));
+        assign(dice.some(sites, 3), dice.chance(0.5) ? tenantsWithQuotas() : List.of(), leasesEndInS);
+    }
+
+    /** Loses a cell, fences it and moves all that it owned, as the runbook says. */
+    void replace(ReplicaGroup lost) {
+        lost.stop();
+        calls.plan(world.scheduler().now() + dice.span(0.001, 3), this::fenceStoppedCells);
+        calls.plan(world.scheduler().now() + dice.span(8, 12), () -> {
+            Estate estate = new Estate(latest());
+            assign(
+                    estate.cells().get(lost.cell()).sites(),
+                    estate.tenantsOwnedBy(lost.cell()),
+                    RandomQueries.LONGEST_LEASE_S);
+        });
     }
 
     void stopAndFenceCell() {
@@ -129,7 +148,9 @@ final class Operator {
             fenceStoppedCells();
             List<String> sites = lost.books().estate().cells().get(lost.cell()).sites();
             if (dice.chance(0.5)) {
-                calls.plan(world.scheduler().now() + dice.span(0.01, 5), () -> assign(sites, true));
+                calls.plan(
+                        world.scheduler().now() + dice.span(0.01, 5),
+                        () -> assign(sites, tenantsWithQuotas(), RandomQueries.LONGEST_LEASE_S));
             }
         });
     }
@@ -150,18 +171,19 @@ final class Operator {
         change(new Request.Amend(edit.apply(latest().topology()), latest().version()));
     }
 
-    private void assign(List<String> sites, boolean withQuotas) {
-        List<String> tenants = latest().topology().tenants().stream()
-                .filter(limit -> withQuotas && limit.maxCores() != null)
+    private List<String> tenantsWithQuotas() {
+        return latest().topology().tenants().stream()
+                .filter(limit -> limit.maxCores() != null || limit.maxDailyUsd() != null)
                 .map(TenantLimit::name)
                 .toList();
+    }
+
+    private void assign(List<String> sites, List<String> tenants, @Nullable Integer leasesEndInS) {
         boolean create = dice.chance(0.4);
         String heir = create ? "added" + cellsNamed++ : dice.pick(running()).name();
         Topology edited = dice.chance(0.3) ? estates.edit(latest().topology()) : null;
         change(new Request.Assign(
-                heir,
-                new Assignment(create, sites, tenants, edited, RandomQueries.LONGEST_LEASE_S),
-                latest().version()));
+                heir, new Assignment(create, sites, tenants, edited, leasesEndInS), latest().version()));
     }
 
     private void change(Request request) {

@@ -32,8 +32,8 @@ final class RandomEstate {
 
     private final @Nullable RandomPromises promises;
 
-    /** An estate that is founded at level zero cannot have the promises. */
-    RandomEstate(FaultDice dice, @Nullable RandomPromises offered) {
+    RandomEstate(FaultDice dice, @Nullable RandomPromises promises) {
+        this.promises = promises;
         this.dice = dice;
         int founded = dice.between(1, dice.chance(0.2) ? MOST_SITES : 6);
         int regions = dice.between(1, 3);
@@ -41,8 +41,7 @@ final class RandomEstate {
         Topology first = new Topology(sites.subList(0, founded), linksAmong(sites.subList(0, founded)), limits());
         int cells = dice.chance(0.3) ? founded : dice.between(1, founded);
         int replicas = dice.chance(0.2) ? 5 : 3;
-        int level = dice.chance(0.15) ? FeatureLevel.ZERO : FeatureLevel.LATEST;
-        promises = level == FeatureLevel.ZERO ? null : offered;
+        int level = dice.chance(0.15) ? FeatureLevel.OLDEST : FeatureLevel.LATEST;
         first = topology(first.sites(), first.links(), first.tenants());
         founding = ClusterConfig.found(first, CellLayout.of(first, cells, replicas))
                 .foundedAt(level);

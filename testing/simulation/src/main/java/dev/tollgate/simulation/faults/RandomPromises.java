@@ -11,17 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives tenants guarantees and budgets. It has dice of its own, so the rest of an estate is drawn as it is without them. */
 final class RandomPromises {
-    /** The seeds up to here, in which the planted bugs are sought, have none. Of the later ones, the odd ones do. */
-    static final long LAST_PLAIN_SEED = 2000;
-
     private final FaultDice dice;
 
     private RandomPromises(FaultDice dice) {
         this.dice = dice;
     }
 
+    /** The odd seeds have them. */
     static @Nullable RandomPromises of(long seed) {
-        return seed > LAST_PLAIN_SEED && seed % 2 == 1 ? new RandomPromises(new FaultDice(~seed)) : null;
+        return seed % 2 == 1 ? new RandomPromises(new FaultDice(~seed)) : null;
     }
 
     /** Draws them afresh for some tenants, and for every guarantee whose site has lost all its servers. */
@@ -53,8 +51,8 @@ final class RandomPromises {
                 tenant.maxGbps(),
                 tenant.maxValue(),
                 null,
-                null,
-                null,
+                capped && dice.chance(0.1) ? 60.0 : null,
+                capped && dice.chance(0.1) ? dice.scale(0.005, 0.5) : null,
                 capped && dice.chance(0.7) ? dice.scale(0.005, 2) : null,
                 capped && dice.chance(0.3) ? dice.scale(0.005, 2) : null,
                 cores);

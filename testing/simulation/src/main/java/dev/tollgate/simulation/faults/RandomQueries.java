@@ -21,6 +21,11 @@ final class RandomQueries {
         oddShare = dice.chance(0.2) ? dice.scale(0.01, 0.5) : 0;
     }
 
+    /** Needs those cores at that site, and nothing else. */
+    static Query pinned(String id, String site, double cores) {
+        return Query.of(id, 8, List.of(new Input("", List.of(site), 0, cores, 0, false, null, List.of(site))));
+    }
+
     Query next(String id, Estate estate) {
         List<String> sites = estate.topology().sites().stream().map(Site::name).toList();
         List<String> hot = dice.chance(0.5) ? sites.subList(0, Math.min(2, sites.size())) : sites;

@@ -10,10 +10,12 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.Watchers;
 import dev.tollgate.replay.world.World;
 import dev.tollgate.simulation.invariants.Invariant;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's run: traffic and faults, then calm. A broken promise throws a {@code Violation}. */
@@ -29,6 +31,8 @@ public final class Simulation {
     private final long faultsEndAt;
 
     private final double longOutages;
+    private double handovers = 0.1;
+    private double silences = 0.05;
     private double lostVersions = 0.2;
     private double squeezes = 0.25;
 
@@ -48,6 +52,9 @@ public final class Simulation {
         // Clocks that start close together make one leader's nonces look like another's.
         long spread = dice.chance(0.5) ? 2 * Scheduler.MILLISECOND : 1000 * Scheduler.SECOND;
         world.setClockOrigins(() -> dice.between(-1000, 1000) * spread);
+        // A day, or a month, may end at any time in the run.
+        long midnight = Duration.ofDays(dice.chance(0.5) ? 1 : 31).toMillis() * Scheduler.MILLISECOND;
+        world.setWallOrigin(midnight - dice.span(1, 100_000));
         // The ends of what leases and loans allow: 0.3% faster than the holders, and 1% apart.
         world.setClockRates(() -> dice.pick(List.of(0.9931, 1.0, 1.003)));
     }
@@ -55,6 +62,8 @@ public final class Simulation {
     /** A seed that is sure to lose the amending cell, and spends no time on a long outage. */
     static Simulation losingAVersion(long seed) {
         Simulation simulation = new Simulation(seed, 0);
+        simulation.handovers = 0;
+        simulation.silences = 0;
         simulation.lostVersions = 1;
         simulation.squeezes = 0;
         return simulation;
@@ -63,8 +72,24 @@ public final class Simulation {
     /** Likewise, one that is sure to shrink sites that are on loan. */
     static Simulation squeezing(long seed) {
         Simulation simulation = new Simulation(seed, 0);
+        simulation.handovers = 0;
+        simulation.silences = 0;
         simulation.lostVersions = 0;
         simulation.squeezes = 1;
+        return simulation;
+    }
+
+    /** Likewise, one that is sure to have a chain of moves and losses. */
+    static Simulation handingOver(long seed) {
+        Simulation simulation = new Simulation(seed, 0);
+        simulation.handovers = 1;
+        return simulation;
+    }
+
+    /** Likewise, one in which an owner is sure to fall silent. */
+    static Simulation silencing(long seed) {
+        Simulation simulation = new Simulation(seed, 0);
+        simulation.silences = 1;
         return simulation;
     }
 
@@ -76,7 +101,11 @@ public final class Simulation {
     /** Tampers with the core's inputs and outputs, and runs only the invariants of that class. */
     Result runWith(Tampering bug, Class<?> checker) {
         world.setTampering(bug);
-        return run(Invariant.all(world).stream().filter(checker::isInstance).toList(), null);
+        return run(
+                Invariant.all(world).stream()
+                        .filter(one -> checker.isInstance(one) || one instanceof Invariant.Bookkeeper)
+                        .toList(),
+                null);
     }
 
     private Result run(List<Invariant> invariants, @Nullable Consumer<String> log) {
@@ -99,6 +128,15 @@ public final class Simulation {
         if (operator.reopenSites()) {
             checkRecovery();
         }
+        if (dice.chance(silences)) {
+            operator.raiseFeatureLevel();
+            new LeasesOutliveASilence(world, dice, calls).check(operator);
+            checkRecovery();
+        }
+        if (dice.chance(handovers)) {
+            operator.raiseFeatureLevel();
+            new Handovers(world, dice, calls, operator).strike(this::checkRecovery);
+        }
         if (dice.chance(longOutages) && new LongOutage(world, dice, calls, elections).strike(operator)) {
             new EveryQueryEnds(world, calls).await();
             operator.reopenSites();
@@ -107,6 +145,12 @@ public final class Simulation {
         if (dice.chance(0.15) && lostDisks.strike(operator, clients)) {
             checkRecovery();
         }
+        if (hasBudgets(operator.known()) && dice.chance(0.3)) {
+            // A fence gets its date, and so frees a budget, only once the level has risen.
+            operator.raiseFeatureLevel();
+            new EveryQueryEnds(world, calls).await();
+            new EveryQueryEnds(world, calls).awaitInALaterMonth();
+        }
         clients.resend(0.3, operator.known());
         scheduler.runUntil(scheduler.now() + Scheduler.SECOND);
         world.groups().forEach(group -> group.running().forEach(LeaderProcess::resign));
@@ -114,14 +158,18 @@ public final class Simulation {
         return new Result(chronicle.fingerprint(), chronicle.counts());
     }
 
+    private static boolean hasBudgets(Estate estate) {
+        return IntStream.range(0, estate.resourceCount())
+                .anyMatch(index -> estate.resource(index).isBudget());
+    }
+
     private void checkRecovery() {
         new EveryQueryEnds(world, calls).await();
         new AllCapacityReturns(world, dice, calls).check();
     }
 
-    /** At level zero, a site's IDs can still be decided before the site is sure to last. */
     private void useAtOnce(Clients clients, Estate version) {
-        for (int i = 0; i < 3 && version.hasLevel(FeatureLevel.ONE) && scheduler.now() < faultsEndAt; i++) {
+        for (int i = 0; i < 3 && scheduler.now() < faultsEndAt; i++) {
             calls.plan(scheduler.now() + dice.span(0.001, 2), () -> clients.arriveEarly(version));
         }
     }
@@ -133,9 +181,12 @@ public final class Simulation {
             }
         });
         sometimes(dice.chance(0.4) ? dice.between(1, 4) : 0, operator::amend);
-        sometimes(dice.chance(0.1) ? dice.between(1, 2) : 0, operator::stopAndFenceCell);
-        sometimes(dice.chance(lostVersions) ? 1 : 0, () -> operator.amendThroughALoss(nemesis));
-        sometimes(dice.chance(0.2) ? dice.between(1, 4) : 0, operator::move);
+        int losses = dice.chance(0.1) ? dice.between(1, 2) : 0;
+        int lossesInAChange = dice.chance(lostVersions) ? 1 : 0;
+        sometimes(losses, operator::stopAndFenceCell);
+        sometimes(lossesInAChange, () -> operator.amendThroughALoss(nemesis));
+        Integer leasesEndInS = losses + lossesInAChange > 0 ? RandomQueries.LONGEST_LEASE_S : null;
+        sometimes(dice.chance(0.2) ? dice.between(1, 4) : 0, () -> operator.move(leasesEndInS));
         sometimes(dice.chance(squeezes) ? dice.between(1, 3) : 0, () -> {
             rush(clients, operator, 0.01, 0.5);
             calls.plan(

@@ -1,13 +1,17 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What an admission holds, worked out apart from the ledger so that it can check the ledger. */
 final class Holdings {
@@ -18,18 +22,42 @@ final class Holdings {
         Placement.Reserved reserved = admit.decision().placement().reserved();
         Map<String, Long> held = new TreeMap<>(reserved.millicores());
         held.putAll(reserved.kbps());
-        config.topology().tenants().stream()
-                .filter(limit -> limit.name().equals(admit.query().tenant()) || isForOthers(limit))
-                .min(Comparator.comparing(Holdings::isForOthers))
-                .ifPresent(limit -> {
-                    if (limit.maxCores() != null) {
-                        held.put(Resource.coreQuotaName(limit.name()), sum(reserved.millicores()));
-                    }
-                    if (limit.maxGbps() != null) {
-                        held.put(Resource.bandwidthQuotaName(limit.name()), sum(reserved.kbps()));
-                    }
-                });
+        limitOf(admit, config).ifPresent(limit -> {
+            if (limit.maxCores() != null) {
+                held.put(Resource.coreQuotaName(limit.name()), sum(reserved.millicores()));
+            }
+            if (limit.maxGbps() != null) {
+                held.put(Resource.bandwidthQuotaName(limit.name()), sum(reserved.kbps()));
+            }
+        });
         return held;
+    }
+
+    /** In millionths of a dollar, by the name of each budget that its tenant had. */
+    static Map<String, Long> billsOf(Event.Admit admit, ClusterConfig config) {
+        long microUsd = (long) Math.ceil(admit.decision().placement().usd() * 1e6);
+        Map<String, Long> bills = new TreeMap<>();
+        for (BillingPeriod period : BillingPeriod.values()) {
+            limitOf(admit, config)
+                    .filter(limit -> period.capOf(limit) != null && microUsd > 0)
+                    .ifPresent(limit -> bills.put(period.budgetName(limit.name()), microUsd));
+        }
+        return bills;
+    }
+
+    static Optional<TenantLimit> limitOf(Event.Admit admit, ClusterConfig config) {
+        return config.topology().tenants().stream()
+                .filter(limit -> limit.name().equals(admit.query().tenant()) || isForOthers(limit))
+                .min(Comparator.comparing(Holdings::isForOthers));
+    }
+
+    /** In millicores by tenant. */
+    static Map<String, Long> guaranteesAt(String site, Topology topology) {
+        return topology.tenants().stream()
+                .filter(limit -> limit.guaranteedCores().containsKey(site))
+                .collect(Collectors.toMap(
+                        TenantLimit::name,
+                        limit -> Math.round(limit.guaranteedCores().get(site) * 1000)));
     }
 
     private static boolean isForOthers(TenantLimit limit) {

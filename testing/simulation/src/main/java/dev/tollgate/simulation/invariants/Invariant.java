@@ -6,9 +6,20 @@ import java.util.List;
 
 /** A watcher that throws a {@link Violation}. */
 public interface Invariant extends Watcher {
+    /** Checks nothing itself, but keeps accounts that several checks read. It is told of everything before them. */
+    interface Bookkeeper extends Invariant {}
+
     static List<Invariant> all(World world) {
+        Capacities capacities = new Capacities();
+        Holders holders = new Holders(world, capacities);
+        Dates dates = new Dates(world);
         return List.of(
-                new NeverOverbooked(world),
+                capacities,
+                holders,
+                dates,
+                new NeverOverbooked(world, capacities),
+                new HoldersFit(capacities, holders),
+                new TenantPromisesKept(capacities, holders, dates),
                 new LoansAgree(world),
                 new LoansCoverPromises(world),
                 new OneConfigPerVersion(world),
@@ -17,7 +28,7 @@ public interface Invariant extends Watcher {
                 new ReadsAreFresh(world.scheduler()),
                 new AnsweredOnce(),
                 new PlansNeverFail(),
-                new ReleasedOnce(),
+                new ReleasedOnce(capacities, dates),
                 new LeasesHonoured(world),
                 new NoGuessing(world.scheduler()));
     }

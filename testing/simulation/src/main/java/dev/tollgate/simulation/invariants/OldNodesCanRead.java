@@ -1,53 +1,46 @@
 package dev.tollgate.simulation.invariants;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replay.world.LeaderProcess;
+import java.util.HashSet;
 import java.util.Set;
 
-/** Until some cell has logged a higher feature level, nothing is logged or answered that the first release cannot read. */
+/** Until some cell has logged a higher feature level, nothing is logged, sent or answered that the last release cannot read. */
 public final class OldNodesCanRead implements Invariant {
-    private static final Set<Class<?>> FIRST_RELEASE = Set.of(
-            Entry.Admit.class,
-            Entry.Reject.class,
-            Entry.Read.class,
-            Entry.Renew.class,
-            Entry.Complete.class,
-            Entry.Cancel.class,
-            Entry.Tick.class,
-            Entry.Barrier.class,
-            Entry.Lent.class,
-            Entry.Returned.class,
-            Entry.LongestLease.class,
-            Entry.Amend.class,
-            Entry.Fence.class,
-            Entry.Note.class,
-            Answer.Recorded.class,
-            Answer.Conflict.class,
-            Answer.Pending.class,
-            Answer.Unknown.class,
-            Answer.Invalid.class,
-            Answer.Gone.class,
-            Answer.Overloaded.class,
-            Answer.Unavailable.class,
-            Answer.Quoted.class,
-            Answer.Synced.class,
-            Answer.Reported.class);
+    /** By name, since this release need not keep them all. */
+    private static final Set<String> LAST_RELEASE = Set.of("""
+            Entry$Admit Entry$Reject Entry$Read Entry$Renew Entry$Complete Entry$Cancel Entry$Tick Entry$Barrier
+            Entry$Problems Entry$Lent Entry$Returned Entry$LongestLease Entry$GrantTerm Entry$WriteOff Entry$WrittenOff
+            Entry$TermOver Entry$Pin Entry$OpenShares Entry$Amend Entry$Fence Entry$Seen Entry$WentBack Entry$Settle
+            Entry$Withhold Entry$Note
+            Answer$Recorded Answer$Conflict Answer$Pending Answer$Unknown Answer$Invalid Answer$Gone Answer$Overloaded
+            Answer$Unavailable Answer$Misdirected Answer$Quoted Answer$Synced Answer$Waiting Answer$Listed Answer$Day
+            Answer$Asked Answer$Reported
+            Message$Probe Message$Crossing Message$Echo Message$Gossip""".split("\\s+"));
 
+    private final Set<Class<?>> seen = new HashSet<>();
     private boolean raised;
 
     @Override
     public void recorded(int cell, Event event) {
-        raised |= event instanceof Event.Amend amend && amend.charter().featureLevel() > FeatureLevel.ZERO;
+        raised |= event instanceof Event.Amend amend && amend.charter().featureLevel() > FeatureLevel.OLDEST;
     }
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
-        batch.entries().forEach(this::check);
+        for (Entry entry : batch.entries()) {
+            check(entry);
+            // The last release would skip the field, and so book the admission differently.
+            if (!raised && entry instanceof Entry.Admit admit && admit.carried() != null) {
+                throw new Violation(this, admit.query().id() + " carries room over before the feature level rose");
+            }
+        }
     }
 
     @Override
@@ -55,9 +48,17 @@ public final class OldNodesCanRead implements Invariant {
         check(answer);
     }
 
+    @Override
+    public void received(LeaderProcess leader, Message message) {
+        check(message);
+    }
+
     private void check(Object written) {
-        if (!raised && !FIRST_RELEASE.contains(written.getClass())) {
-            throw new Violation(this, written + " was written at level zero");
+        Class<?> type = written.getClass();
+        if (!raised
+                && seen.add(type)
+                && !LAST_RELEASE.contains(type.getName().replace(type.getPackageName() + ".", ""))) {
+            throw new Violation(this, written + " was written before the feature level rose");
         }
     }
 }

@@ -5,16 +5,20 @@ import dev.tollgate.model.Event;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A version names one configuration for ever, even if the cell that made it is lost. Loans name resources by index, so
- * all running cells must also mean the same by an index.
+ * all running cells must also mean the same by an index. A cell that knows of its own fence makes no version.
  */
 public final class OneConfigPerVersion implements Invariant {
     private final World world;
     private final Map<Long, ClusterConfig> byVersion = new HashMap<>();
+
+    private final Set<Integer> shutOut = new HashSet<>();
 
     OneConfigPerVersion(World world) {
         this.world = world;
@@ -22,8 +26,15 @@ public final class OneConfigPerVersion implements Invariant {
 
     @Override
     public void recorded(int cell, Event event) {
-        if (event instanceof Event.Amend amend) {
+        if (event instanceof Event.Fence fence
+                && fence.cell().equals(world.group(cell).name())) {
+            shutOut.add(cell);
+        } else if (event instanceof Event.Amend amend) {
             ClusterConfig config = amend.charter();
+            if (shutOut.contains(cell) && !byVersion.containsKey(config.version())) {
+                throw new Violation(
+                        this, "cell " + cell + " made version " + config.version() + " after its own fence");
+            }
             if (!byVersion.computeIfAbsent(config.version(), version -> config).equals(config)) {
                 throw new Violation(this, "version " + config.version() + " names two configurations");
             }

@@ -43,7 +43,7 @@ public final class ReadsAreFresh implements Invariant {
         QueryRecord record = Answers.recordOf(answer);
         if (record != null && record.lease() != null) {
             Ending ending = endings.get(record.id());
-            boolean fresh = record.mayRun()
+            boolean fresh = record.held()
                     ? ending == null || ending.at >= askedAt
                     : ending != null && ending.cause == record.lease().state();
             if (!fresh) {

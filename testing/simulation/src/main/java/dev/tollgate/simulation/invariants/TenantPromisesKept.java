@@ -1,73 +1,105 @@
 package dev.tollgate.simulation.invariants;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
-import dev.tollgate.model.Placement;
-import dev.tollgate.model.Site;
-import dev.tollgate.model.TenantLimit;
-import dev.tollgate.model.Topology;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Over all cells' histories together, no tenant passes its caps on leases and bills, and the others always leave it its
- * guaranteed cores. It works from the events alone, and holds while the topology, the dates and the loans stay sound.
+ * No tenant passes its caps on leases and bills, counting every cell's admissions, a lost cell's too. And the holders
+ * of other tenants always leave it its guaranteed cores.
  */
 public final class TenantPromisesKept implements Invariant {
-    private record Live(String tenant, Map<String, Long> millicores) {}
+    private record Budget(String name, long period) {}
 
-    private final Topology promised;
-    private final Map<String, Live> live = new HashMap<>();
-    private final Map<String, Double> bills = new HashMap<>();
+    private record Division(long millicores, Map<String, Long> guarantees) {
+        static Division of(String site, Estate estate) {
+            int index = estate.siteIndex(site);
+            return new Division(
+                    index == Estate.NONE ? 0 : estate.site(index).millicores(),
+                    Holdings.guaranteesAt(site, estate.topology()));
+        }
+    }
 
-    public TenantPromisesKept(Topology promised) {
-        this.promised = promised;
+    private final Capacities capacities;
+    private final Holders holders;
+    private final Dates dates;
+    private final Map<Budget, Long> spent = new HashMap<>();
+
+    TenantPromisesKept(Capacities capacities, Holders holders, Dates dates) {
+        this.capacities = capacities;
+        this.holders = holders;
+        this.dates = dates;
+        capacities.onNewQuota(name -> spent.keySet().removeIf(budget -> budget.name.equals(name)));
     }
 
     @Override
     public void recorded(int cell, Event event) {
-        if (event instanceof Event.Release release) {
-            live.remove(release.id());
-        } else if (event instanceof Event.Admit admit) {
-            Placement placement = admit.decision().placement();
-            live.put(
-                    admit.id(),
-                    new Live(admit.query().tenant(), placement.reserved().millicores()));
-            promised.sites().forEach(this::checkGuarantees);
-            promised.tenants().stream()
-                    .filter(tenant -> tenant.name().equals(admit.query().tenant()))
-                    .forEach(tenant -> checkCaps(tenant, admit, placement.usd()));
+        if (event instanceof Event.Admit admit) {
+            ClusterConfig config = capacities.estateOf(cell).charter();
+            Holdings.limitOf(admit, config).ifPresent(tenant -> {
+                check(admit, "max_lease_s", admit.query().leaseS(), tenant.maxLeaseS());
+                check(admit, "max_query_usd", admit.decision().placement().usd(), tenant.maxQueryUsd());
+            });
+            Holdings.billsOf(admit, config).forEach((budget, bill) -> spend(admit.id(), budget, bill));
         }
     }
 
-    private void checkCaps(TenantLimit tenant, Event.Admit admit, double usd) {
-        LocalDate day = LocalDate.ofInstant(admit.time(), ZoneOffset.UTC);
-        check(tenant, "max_lease_s", admit.query().leaseS(), tenant.maxLeaseS());
-        check(tenant, "max_query_usd", usd, tenant.maxQueryUsd());
-        check(tenant, "max_daily_usd", bills.merge(day + tenant.name(), usd, Double::sum), tenant.maxDailyUsd());
-        String month = "month of " + day.withDayOfMonth(1) + tenant.name();
-        check(tenant, "max_monthly_usd", bills.merge(month, usd, Double::sum), tenant.maxMonthlyUsd());
+    @Override
+    public void delivered(Answer answer, long sentAt) {
+        Holders.Holder holder = holders.runningOn(answer);
+        if (holder != null && holder.estate.hasGuarantees()) {
+            holder.held.keySet().stream().filter(holder.estate::hasGuarantees).forEach(this::checkGuarantees);
+        }
     }
 
-    private void check(TenantLimit tenant, String field, double amount, @Nullable Double cap) {
+    private void check(Event.Admit admit, String field, double amount, @Nullable Double cap) {
         if (cap != null && amount > cap * (1 + 1e-6)) {
-            throw new Violation(this, tenant.name() + " has " + amount + ", above its " + field + " of " + cap);
+            throw new Violation(this, admit.id() + " has " + amount + ", above its " + field + " of " + cap);
         }
     }
 
-    /** Each tenant counts with what it holds or with its guarantee, whichever is more. */
-    private void checkGuarantees(Site site) {
-        Map<String, Long> counted = new HashMap<>();
-        live.values()
-                .forEach(one -> counted.merge(one.tenant, one.millicores.getOrDefault(site.name(), 0L), Long::sum));
-        for (TenantLimit tenant : promised.tenants()) {
-            double cores = tenant.guaranteedCores().getOrDefault(site.name(), 0.0);
-            counted.merge(tenant.name(), Math.round(cores * 1000), Math::max);
+    private void spend(String id, String budget, long bill) {
+        long period = requireNonNull(BillingPeriod.of(budget)).at(dates.msOf(id));
+        long total = spent.merge(new Budget(budget, period), bill, Long::sum);
+        long limit = capacities.limitFor(id, budget);
+        if (dates.agree() && total > limit) {
+            throw new Violation(
+                    this, id + " takes " + budget + " to " + total + " millionths of a dollar, of " + limit);
         }
-        if (counted.values().stream().mapToLong(Long::longValue).sum() > site.millicores()) {
-            throw new Violation(this, "guaranteed_cores at " + site.name() + " are taken: " + counted);
+    }
+
+    /** What tenants hold beyond their own guarantees must fit the rest. A change binds only later queries. */
+    private void checkGuarantees(String site) {
+        Division division = new Division(0, Map.of());
+        long since = 0;
+        for (Estate version : capacities.versionsSince(0)) {
+            if (!Division.of(site, version).equals(division)) {
+                division = Division.of(site, version);
+                since = version.charter().version();
+            }
+        }
+        Map<String, Long> counted = new TreeMap<>();
+        for (Holders.Holder holder : holders.running()) {
+            if (holder.estate.charter().version() >= since) {
+                counted.merge(holder.query.tenant(), holder.held(site), Long::sum);
+            }
+        }
+        Map<String, Long> guarantees = division.guarantees;
+        long shared = division.millicores
+                - guarantees.values().stream().mapToLong(Long::longValue).sum();
+        long beyondOwn = counted.entrySet().stream()
+                .mapToLong(used -> Math.max(0, used.getValue() - guarantees.getOrDefault(used.getKey(), 0L)))
+                .sum();
+        if (!guarantees.isEmpty() && beyondOwn > Math.max(0, shared)) {
+            throw new Violation(this, "holders may use " + counted + " at " + site + ", which has " + division);
         }
     }
 }

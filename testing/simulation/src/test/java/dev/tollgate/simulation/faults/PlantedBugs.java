@@ -1,13 +1,18 @@
 package dev.tollgate.simulation.faults;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
+import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +46,48 @@ final class PlantedBugs {
             public Batch logged(Batch batch) {
                 List<Entry> entries = batch.entries().stream().map(bug).toList();
                 return new Batch(batch.epoch(), batch.seq(), batch.timeMs(), entries);
+            }
+        };
+    }
+
+    /** The ledger's date runs a month ahead every second, so it soon forgets each bill. */
+    static Tampering forgettingBills() {
+        return new Tampering() {
+            @Override
+            public Batch logged(Batch batch) {
+                long aheadMs =
+                        batch.timeMs() / 1000 % 10_000 * Duration.ofDays(31).toMillis();
+                return new Batch(batch.epoch(), batch.seq(), batch.timeMs() + aheadMs, batch.entries());
+            }
+        };
+    }
+
+    /** The leases of a stored snapshot have lost their part of the sites' pools. */
+    static Tampering forgettingPools() {
+        return new Tampering() {
+            @Override
+            public Snapshot restored(Snapshot snapshot) {
+                Estate estate = new Estate(snapshot.charter());
+                for (Snapshot.HeldLease lease : snapshot.leases()) {
+                    for (int claim = 0; claim < lease.claims().size(); claim++) {
+                        if (estate.resource(lease.claims().resources()[claim]).isPool()) {
+                            lease.claims().amounts()[claim] = 0;
+                        }
+                    }
+                }
+                return snapshot;
+            }
+        };
+    }
+
+    /** A stored snapshot is read back at the newest feature level, whatever it had. */
+    static Tampering skippingALevel() {
+        return new Tampering() {
+            @Override
+            public Snapshot restored(Snapshot snapshot) {
+                ObjectNode stored = Json.TOLERANT.valueToTree(snapshot);
+                stored.withObject("/charter").put("feature_level", FeatureLevel.LATEST);
+                return Json.TOLERANT.convertValue(stored, Snapshot.class);
             }
         };
     }

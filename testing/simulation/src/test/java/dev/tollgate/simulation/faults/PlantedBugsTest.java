@@ -22,6 +22,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.AnsweredOnce;
 import dev.tollgate.simulation.invariants.DecisionsNeverChange;
+import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansAgree;
 import dev.tollgate.simulation.invariants.LoansCoverPromises;
@@ -31,6 +32,7 @@ import dev.tollgate.simulation.invariants.OldNodesCanRead;
 import dev.tollgate.simulation.invariants.OneConfigPerVersion;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.ReleasedOnce;
+import dev.tollgate.simulation.invariants.TenantPromisesKept;
 import dev.tollgate.simulation.invariants.Violation;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -118,8 +120,8 @@ class PlantedBugsTest {
     void aCellThatIsNotToldThatItHasGoneBack() {
         assertCaught(
                 DecisionsNeverChange.class,
-                PlantedBugs.inStatus(
-                        status -> new Message.Status(status.lineage(), status.events(), null, status.formerUse())));
+                PlantedBugs.inStatus(status -> new Message.Status(
+                        status.lineage(), status.events(), null, status.formerUse(), status.bounds())));
     }
 
     @Test
@@ -133,11 +135,20 @@ class PlantedBugsTest {
     }
 
     @Test
-    void aNewAnswerToAnOldNode() {
-        assertCaught(
-                OldNodesCanRead.class,
-                inAnswers(
-                        answer -> List.of(answer instanceof Answer.Unavailable ? new Answer.Misdirected("") : answer)));
+    void aNewRecordBeforeTheLevelHasRisen() {
+        assertCaught(OldNodesCanRead.class, PlantedBugs.skippingALevel());
+    }
+
+    @Test
+    void aReplacementThatFindsNoRoomBesideTheOldQuery() {
+        assertCaughtIn(Simulation::handingOver, ShrinkingIsAdmitted.class, inEntries(entry -> {
+            if (entry instanceof Entry.Admit admit && admit.carried() != null) {
+                String id = admit.query().id();
+                return new Entry.Reject(
+                        admit.query(), new Decision.Rejection(id, Reasons.NO_CAPACITY, true, null, List.of(), ""));
+            }
+            return entry;
+        }));
     }
 
     @Test
@@ -174,6 +185,48 @@ class PlantedBugsTest {
     @Test
     void aSnapshotThatLosesItsLeases() {
         assertCaught(ReleasedOnce.class, inRestoredLeases(leases -> List.of()));
+    }
+
+    @Test
+    void aSnapshotThatLosesWhatItsLeasesTookOfGuaranteedCores() {
+        assertCaught(ReleasedOnce.class, PlantedBugs.forgettingPools());
+        assertCaughtIn(Simulation::squeezing, TenantPromisesKept.class, PlantedBugs.forgettingPools());
+    }
+
+    @Test
+    void billsThatAreForgottenWithinTheirPeriod() {
+        assertCaught(ReleasedOnce.class, PlantedBugs.forgettingBills());
+        assertCaught(TenantPromisesKept.class, PlantedBugs.forgettingBills());
+    }
+
+    @Test
+    void aHolderThatIsPromisedMoreTimeThanTheLedgerKeeps() {
+        assertCaught(HoldersFit.class, inAnswers(answer -> {
+            if (answer instanceof Answer.Recorded recorded && recorded.record().mayRun()) {
+                Lease longer = new Lease(Lease.State.HELD, 60);
+                return List.of(
+                        new Answer.Recorded(new QueryRecord(recorded.record().decision(), longer)));
+            }
+            return List.of(answer);
+        }));
+    }
+
+    @Test
+    void aLeaseThatIsNotRenewed() {
+        assertCaughtIn(
+                Simulation::silencing,
+                LeasesOutliveASilence.class,
+                inEntries(entry -> entry instanceof Entry.Renew renew ? new Entry.Read(renew.id()) : entry));
+    }
+
+    @Test
+    void anHeirThatGoesOnWithholding() {
+        assertCaughtIn(
+                Simulation::handingOver,
+                EveryQueryEnds.class,
+                inEntries(entry -> entry instanceof Entry.Withhold less
+                        ? new Entry.Withhold(less.resource(), less.amount() + 1)
+                        : entry));
     }
 
     @Test
@@ -233,7 +286,7 @@ class PlantedBugsTest {
                 .isTrue();
     }
 
-    private static boolean catches(Simulation simulation, Class<?> checker, Tampering bug) {
+    static boolean catches(Simulation simulation, Class<?> checker, Tampering bug) {
         try {
             simulation.runWith(bug, checker);
             return false;

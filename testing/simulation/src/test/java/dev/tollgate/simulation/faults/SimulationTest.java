@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     @Test
     void theQuickSetKeepsEveryPromiseAndReachesEveryKindOfEvent() {
-        Campaign campaign = Campaign.run(1, 1000, 2, done -> {});
+        Campaign campaign = Campaign.run(1, 1400, 4, done -> {});
         assertThat(campaign.failures()).isEmpty();
         assertThat(campaign.counts())
                 .containsKeys(
@@ -35,16 +35,16 @@ class SimulationTest {
                         "release expired");
     }
 
-    @Test
-    void estatesWithGuaranteesAndBudgetsKeepEveryPromiseToo() {
-        Campaign campaign = Campaign.run(RandomPromises.LAST_PLAIN_SEED + 1, 400, 2, done -> {});
-        assertThat(campaign.failures()).isEmpty();
-    }
-
     /** In this seed, the last claims for whole resources look like a burst. */
     @Test
     void aBurstRaisesNoPriceOfAnUnusedResource() {
         assertThat(Campaign.run(217_272, 1, 1, done -> {}).failures()).isEmpty();
+    }
+
+    /** In this seed, a replacement waits, and the plan of its hold counts the old query's release twice. */
+    @Test
+    void aPlanThatLooksAheadSeesNoMoreRoomThanThereIs() {
+        assertThat(Campaign.run(61_073_312, 1, 1, done -> {}).failures()).isEmpty();
     }
 
     @Test

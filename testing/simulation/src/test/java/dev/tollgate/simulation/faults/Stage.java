@@ -30,7 +30,7 @@ final class Stage {
     final List<Admitted> admitted = new ArrayList<>();
     private final List<Watcher> watchers = new ArrayList<>();
     private final List<Invariant> invariants;
-    private final Calls calls;
+    final Calls calls;
 
     Stage(int cells, long seed) {
         this(ThreeContinents.TOPOLOGY, cells, seed);

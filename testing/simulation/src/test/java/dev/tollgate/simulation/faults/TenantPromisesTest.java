@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
+import dev.tollgate.replay.world.Watcher;
+import dev.tollgate.replay.world.Watchers;
 import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.simulation.invariants.Invariant;
 import dev.tollgate.simulation.invariants.TenantPromisesKept;
 import dev.tollgate.simulation.invariants.Violation;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Guarantees and caps, with every cell deciding for each tenant at once. Each site has 320 cores. */
 class TenantPromisesTest {
-    private static final long DAY_MS = 86_400_000;
     private static final TenantLimit DASHBOARD = tenant("dashboard", null, null, null, null, Map.of("eu0", 100.0));
     private static final TenantLimit ALERTS = tenant("alerts", null, null, null, null, Map.of("eu0", 20.0));
     /** A transfer costs 10 cents. */
@@ -34,7 +41,6 @@ class TenantPromisesTest {
     @ValueSource(ints = {1, 3, 12})
     void guaranteedCoresAreThereWhateverOthersBid(int cells) {
         Stage stage = stage(cells, DASHBOARD, ALERTS);
-        stage.watch(new TenantPromisesKept(stage.estate.topology()));
         grab(stage, "batch", 1e9, 60);
         assertThat(admitted(stage, "batch")).isEqualTo(20);
 
@@ -58,7 +64,6 @@ class TenantPromisesTest {
     @ValueSource(ints = {1, 3, 12})
     void budgetsAreSpentToTheLastQueryAndReturnWithTheCalendar(int cells) {
         Stage stage = stage(cells, MOVER);
-        stage.watch(new TenantPromisesKept(stage.estate.topology()));
         assertThat(spend(stage)).as("the day's").isEqualTo(20);
 
         stage.world.groups().forEach(group -> group.leader().crash());
@@ -76,7 +81,6 @@ class TenantPromisesTest {
     @Test
     void aBudgetThatMovesKeepsWhatWasSpentAndOffersTheRest() {
         Stage stage = stage(3, MOVER);
-        stage.watch(new TenantPromisesKept(stage.estate.topology()));
         assertThat(spend(stage)).isEqualTo(20);
         for (int cell = 0; cell < 3; cell++) {
             stage.change(new Request.Assign(
@@ -96,7 +100,6 @@ class TenantPromisesTest {
     @Test
     void whatACutOffCellHasSpentDoesNotLapse() {
         Stage stage = stage(3, MOVER);
-        stage.watch(new TenantPromisesKept(stage.estate.topology()));
         assertThat(spend(stage)).isEqualTo(20);
         for (int cell = 0; cell < 3; cell++) {
             int[] sites = stage.estate.cells().get(cell).sites().stream()
@@ -124,7 +127,13 @@ class TenantPromisesTest {
     @MethodSource("brokenPromises")
     void theCheckCatchesEachBrokenPromise(TenantLimit promised) {
         Stage stage = stage(3);
-        stage.watch(new TenantPromisesKept(with(promised)));
+        List<Invariant> misled = Invariant.all(stage.world).stream()
+                .filter(one -> one instanceof Invariant.Bookkeeper || one instanceof TenantPromisesKept)
+                .toList();
+        Watcher check = new Watchers(misled);
+        ClusterConfig config = ClusterConfig.found(with(promised), stage.estate.cells());
+        IntStream.range(0, 3).forEach(cell -> check.recorded(cell, new Event.Amend(1, Instant.EPOCH, config)));
+        stage.watch(check);
         assertThatThrownBy(() -> {
                     spend(stage);
                     grab(stage, "batch", 1e9, 60);
@@ -134,7 +143,7 @@ class TenantPromisesTest {
     }
 
     private static void passDays(Stage stage, int days) {
-        stage.world.groups().forEach(group -> group.leader().jumpWallClock(days * DAY_MS));
+        stage.world.moveDateOn(Duration.ofDays(days));
         stage.runFor(15);
     }
 

@@ -120,6 +120,8 @@ final class Past {
                     List.of(),
                     empty.progress(),
                     empty.custody(),
+                    List.of(),
+                    empty.fencedOnMs(),
                     List.of());
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }

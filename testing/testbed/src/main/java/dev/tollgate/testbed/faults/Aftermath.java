@@ -3,6 +3,7 @@ package dev.tollgate.testbed.faults;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Query;
@@ -49,7 +50,8 @@ final class Aftermath {
         boolean empty = Poll.until(Stage.EVENTUALLY, () -> {
             CapacityView view = stage.capacity();
             return view.cells().stream().allMatch(cell -> cell.live() == 0 && (cell.reachable() || cell.fenced()))
-                    && view.resources().stream().allMatch(one -> one.reserved() == 0 || !inService(one.owner()));
+                    && view.resources().stream()
+                            .allMatch(one -> one.reserved() == 0 || !inService(one.owner()) || isBudget(one));
         });
         stage.verdict.require(
                 empty, "nothing is reserved, %.1f s after %s".formatted((ClientClock.micros() - startUs) / 1e6, since));
@@ -81,7 +83,7 @@ final class Aftermath {
             return stage.crowd
                     .reserve(stage.claim(
                                     resource,
-                                    1,
+                                    1 - guaranteedShare(resource),
                                     stage.estate
                                             .suffixOf(stage.estate.cellIndex(taker.name()))
                                             .substring(1))
@@ -116,6 +118,18 @@ final class Aftermath {
             return left.isEmpty();
         });
         return left.size();
+    }
+
+    /** Bills outlive their leases. */
+    private static boolean isBudget(CapacityView.ResourceView resource) {
+        return BillingPeriod.of(resource.name()) != null;
+    }
+
+    private double guaranteedShare(Resource resource) {
+        return stage.estate.topology().tenants().stream()
+                .mapToDouble(tenant ->
+                        tenant.guaranteedCores().getOrDefault(resource.name(), 0.0) * 1000 / resource.capacity())
+                .sum();
     }
 
     private Cell ownerOf(Resource resource) {

@@ -29,6 +29,16 @@ public record Conditions(
         return new Conditions(topology, seed, perMinute, cells, null, Clocks.Mode.TRUE, true, basePort);
     }
 
+    /** For a script that needs these very sites, with a cell in each region. */
+    Conditions withTopology(Topology other) {
+        return new Conditions(other, seed, perMinute, null, 3, clocks, pushy, basePort);
+    }
+
+    /** The traffic then has tenants with budgets and guarantees, and replaces some of its queries. */
+    Conditions withTenants() {
+        return new Conditions(CrowdTenants.addTo(topology), seed, perMinute, cells, replicas, clocks, pushy, basePort);
+    }
+
     Conditions withRateTimes(double factor) {
         return new Conditions(topology, seed, perMinute * factor, cells, replicas, clocks, pushy, basePort);
     }

@@ -6,7 +6,9 @@ import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.load.SiteClients;
 import dev.tollgate.testbed.load.Target;
@@ -30,7 +32,8 @@ final class Crowd implements AutoCloseable {
 
     private static final double LONGEST_RUN_S = 12;
     private static final double LOAD = 1.3;
-    private static final double[] LEASES_S = {1, 2, 5, 10, 10};
+    static final int LONGEST_LEASE_S = 10;
+    private static final double[] LEASES_S = {1, 2, 5, LONGEST_LEASE_S, LONGEST_LEASE_S};
 
     /** Worth more than any price. */
     static final double PRICELESS = 1e9;
@@ -38,6 +41,8 @@ final class Crowd implements AutoCloseable {
     final ScenarioCalls calls = new ScenarioCalls();
 
     private final Conditions conditions;
+    private final boolean hasTenants;
+    private final ClientOptions options;
     private final SiteClients bySite;
     private final List<TollgateClient> byNode;
     private final Queue<Observed> observed = new ConcurrentLinkedQueue<>();
@@ -45,7 +50,8 @@ final class Crowd implements AutoCloseable {
 
     Crowd(Conditions conditions, List<Target> targets, Consumer<Exchange> recorder) {
         this.conditions = conditions;
-        ClientOptions options = ClientOptions.of(Target.urls(targets)).withRecorder(recorder);
+        hasTenants = CrowdTenants.areIn(conditions.topology());
+        options = ClientOptions.of(Target.urls(targets)).withRecorder(recorder);
         bySite = new SiteClients(conditions.topology(), targets, options.withPatience(Duration.ofSeconds(20)));
         byNode = targets.stream()
                 .map(node -> options.withUrls(List.of(node.url())).withPatience(Duration.ofSeconds(2)))
@@ -67,6 +73,11 @@ final class Crowd implements AutoCloseable {
 
     TollgateClient clientOf(String id) {
         return bySite.of(id);
+    }
+
+    /** One more that shares the record, for the caller to close. */
+    TollgateClient newClient() {
+        return TollgateClient.connect(options);
     }
 
     /** The queries whose submission has ended. */
@@ -105,7 +116,8 @@ final class Crowd implements AutoCloseable {
     }
 
     private Query vary(Query query, Random dice) {
-        return query.withId(chance(dice, 10) ? query.id().replace('@', '.') : query.id())
+        return (hasTenants ? query.withTenant(CrowdTenants.any(dice)) : query)
+                .withId(chance(dice, 10) ? query.id().replace('@', '.') : query.id())
                 .withLeaseS(LEASES_S[dice.nextInt(LEASES_S.length)])
                 .withMaxWaitS(chance(dice, 15) ? 1 + dice.nextInt(5) : 0)
                 .withValue(chance(dice, 30) && conditions.pushy() ? PRICELESS : query.value());
@@ -131,7 +143,34 @@ final class Crowd implements AutoCloseable {
             meddle(dice, 100, 1.5 * query.leaseS(), node -> node.get(id));
         } else if (reservation.record().mayRun()) {
             calls.after(runsS, () -> reservation.complete(null).thenRun(() -> afterEnd(id, dice)));
+            if (hasTenants && id.contains("@") && chance(dice, 20)) {
+                calls.after(dice.nextDouble() * runsS, () -> replace(query, reservation, runsS, dice));
+            }
         }
+    }
+
+    /** A client that is tied to one node soon gives up, so the old query's holder may never hear the decision. */
+    private CompletableFuture<?> replace(Query old, Reservation reservation, double runsS, Random dice) {
+        Query next = old.withId(QueryId.tagged(old.id(), ".moved"))
+                .withInputs(
+                        old.inputs().stream().map(input -> resized(input, dice)).toList());
+        if (chance(dice, 30)) {
+            return byNode.get(dice.nextInt(byNode.size())).submit(next.withReplaces(old.id()));
+        }
+        return reservation.replace(next).thenAccept(moved -> calls.after(runsS, () -> moved.complete(null)));
+    }
+
+    private static Input resized(Input input, Random dice) {
+        double factor = 0.1 + 1.4 * dice.nextDouble();
+        return new Input(
+                input.name(),
+                input.sites(),
+                input.gb(),
+                input.cores() * factor,
+                input.outputGb(),
+                input.splittable(),
+                input.group(),
+                input.allowedSites());
     }
 
     private void afterEnd(String id, Random dice) {

@@ -39,6 +39,23 @@ final class Mixes {
         stage.pass(3);
     }
 
+    /** Sites and a tenant's limits move while leaders die, and then a cell is lost and replaced by a neighbour. */
+    static void tenants(Stage stage) throws IOException, InterruptedException {
+        Steps steps = new Steps(stage);
+        List<String> tenants = List.of(CrowdTenants.BUDGETED);
+        for (Cell heir : List.copyOf(stage.estate.cells())) {
+            steps.move(heir.name(), List.of(stage.any(stage.sites())), tenants, null);
+            stage.endure(stage.saboteur.kill(List.of(stage.leader(stage.any(stage.estate.cells())))), 3);
+            stage.endure(stage.saboteur.cutOff(stage.regionOf(stage.any(stage.sites()))), 5);
+        }
+        String lost = stage.estate.cells().get(stage.estate.cellCount() - 1).name();
+        Fault death = steps.loseAndFence(lost);
+        steps.moveAllOf(lost, stage.estate.cells().get(0).name(), Crowd.LONGEST_LEASE_S);
+        stage.pass(20);
+        stage.drain();
+        steps.reviveForTheAudit(death, lost);
+    }
+
     /** In each round some faults overlap, each of its own kind and at its own site, and every date jumps. */
     static void random(Stage stage) throws IOException, InterruptedException {
         for (Cell cell : stage.estate.cells()) {

@@ -56,6 +56,61 @@ public final class Scenarios {
             new Scenario("rebuilt", "a region is destroyed, and rebuilt under a new cell", Successions::rebuilt),
             new Scenario("added", "a region is added, and sites move between cells", Successions::added),
             new Scenario(
+                    "tenants",
+                    "budgets, guarantees and replacements, through moves, cuts and a fence",
+                    Conditions::withTenants,
+                    Mixes::tenants),
+            new Scenario(
+                    "moved-again",
+                    "sites move on, before and after their first owner is fenced",
+                    NineSites.with(),
+                    HeldPromises::movedAgain),
+            new Scenario(
+                    "unheard",
+                    "a replacement is admitted, and its client never hears",
+                    NineSites.with(),
+                    HeldPromises::unheardReplacement),
+            new Scenario(
+                    "moved-shrink",
+                    "a query shrinks at a site that has moved under it",
+                    NineSites.with(),
+                    HeldPromises::replacementAfterAMove),
+            new Scenario(
+                    "lapsed-lease",
+                    "a cut-off borrower is asked about a long lease that has lapsed",
+                    NineSites.with(),
+                    HeldPromises::lapsedLongLease),
+            new Scenario(
+                    "paused-owner",
+                    "an owner pauses for 40 s, and its borrower elects a leader",
+                    NineSites.with(),
+                    HeldPromises::pausedOwner),
+            new Scenario(
+                    "lost-spender",
+                    "a cell spends a whole budget, and is fenced",
+                    NineSites.with(TenantLosses.BUDGET),
+                    TenantLosses::lostSpender),
+            new Scenario(
+                    "paused-budget",
+                    "the cell that owns a budget pauses",
+                    NineSites.with(TenantLosses.BUDGET),
+                    TenantLosses::pausedBudgetOwner),
+            new Scenario(
+                    "cut-quota",
+                    "the region that owns an idle quota is cut off, and uses it",
+                    NineSites.with(TenantLosses.QUOTA),
+                    TenantLosses::cutOffQuotaOwner),
+            new Scenario(
+                    "paused-pool",
+                    "a cell that has borrowed guaranteed cores pauses",
+                    NineSites.with(TenantLosses.GUARANTEE),
+                    TenantLosses::pausedBorrower),
+            new Scenario(
+                    "far-pool",
+                    "a site with a guarantee is taken whole from 400 ms away",
+                    NineSites.apart(NineSites.FAR_MS, TenantLosses.GUARANTEE),
+                    TenantLosses::farGuarantee),
+            new Scenario(
                     "grab",
                     "a cell at each site, all wanting five times one cheap link",
                     asked -> withThree(asked).withCellAtEachSite(),

@@ -199,7 +199,7 @@ final class Stage {
     Query claim(Resource resource, double share, String submitter) {
         String from = estate.site(resource.from()).name();
         String to = estate.site(resource.to()).name();
-        double amount = resource.capacity() * share;
+        long amount = Math.round(resource.capacity() * share);
         boolean link = resource.kind() == Resource.Kind.LINK;
         Input input = new Input(
                 "", List.of(from), link ? amount / 1e6 : 0, link ? 0 : amount / 1e3, 0, false, null, List.of(from, to));

@@ -64,7 +64,7 @@ final class Traffic {
                 clients.of(query.id()).reserveShared(query),
                 reservation -> {
                     tally.decided(query, reservation.record().decision(), dueUs, running.size());
-                    if (reservation.record().mayRun()) {
+                    if (reservation.record().held()) {
                         run(line, reservation);
                     }
                     undecided.remove(query.id());
@@ -96,7 +96,7 @@ final class Traffic {
                     clients.of(lease.id()).get(lease.id()),
                     found -> {
                         if (found.record() != null
-                                && found.record().mayRun()
+                                && found.record().held()
                                 && ClientClock.micros() < lease.giveUpUs()) {
                             abandoned.add(lease);
                         }

@@ -3,10 +3,10 @@ package dev.tollgate.replay.world;
 import static dev.tollgate.replay.world.Scheduler.NEVER;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.Leader;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
@@ -223,7 +223,7 @@ public final class LeaderProcess {
     private void advance() {
         if (alive && !paused) {
             long now = clock();
-            long due = leader.advance(now, scheduler.now() / 1000 + wallOffsetMs);
+            long due = leader.advance(now, world.wallMs() + wallOffsetMs);
             wake(scheduler.now() + Math.max(1, Math.min(Scheduler.SECOND, due - now)));
         }
     }

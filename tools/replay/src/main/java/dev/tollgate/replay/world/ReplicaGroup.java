@@ -188,8 +188,7 @@ public final class ReplicaGroup {
     }
 
     private LeaderProcess open(int replica) {
-        Applied opening =
-                requireNonNull(commit(Batch.opening(++epoch, world.scheduler().now() / 1000)));
+        Applied opening = requireNonNull(commit(Batch.opening(++epoch, world.wallMs())));
         LeaderProcess process = new LeaderProcess(world, this, replica, name + "-" + replica, opening);
         running.add(process);
         world.register(process);

@@ -14,6 +14,9 @@ public interface Watcher {
     /** The request reached the leader at {@code askedAt}. */
     default void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {}
 
+    /** The answer has reached the client, which sent its request at {@code sentAt}. */
+    default void delivered(Answer answer, long sentAt) {}
+
     default void received(LeaderProcess leader, Message message) {}
 
     default void probed(LeaderProcess leader, Message.Probe probe) {}

@@ -21,6 +21,11 @@ public record Watchers(List<? extends Watcher> all) implements Watcher {
     }
 
     @Override
+    public void delivered(Answer answer, long sentAt) {
+        all.forEach(watcher -> watcher.delivered(answer, sentAt));
+    }
+
+    @Override
     public void received(LeaderProcess leader, Message message) {
         all.forEach(watcher -> watcher.received(leader, message));
     }

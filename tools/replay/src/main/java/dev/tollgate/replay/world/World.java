@@ -6,9 +6,11 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.liveness.Agent;
+import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.placement.Policy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,6 +39,8 @@ public final class World {
     private DoubleSupplier clockRates = () -> 1;
     private StaleFigures staleFigures = new StaleFigures(0);
     private long newsLateness;
+    private long wallOrigin;
+    private long agentsStarted;
 
     /** The built estate has every site and link that will ever exist, whether or not the founding charter does. */
     public World(Estate built, Policy policy) {
@@ -46,7 +50,7 @@ public final class World {
         healthyMillicores = new long[built.siteCount()];
         Arrays.fill(healthyMillicores, Agent.FULLY_HEALTHY);
         for (int site = 0; site < built.siteCount(); site++) {
-            agents.add(new Agent(built.site(site).name(), new AgentWires(site)));
+            agents.add(startAgent(site));
         }
     }
 
@@ -108,6 +112,21 @@ public final class World {
         this.clockOrigins = clockOrigins;
     }
 
+    /** What every wall clock read at time 0, in microseconds of Unix time. */
+    public void setWallOrigin(long micros) {
+        wallOrigin = micros;
+    }
+
+    /** Every wall clock moves with it. */
+    public void moveDateOn(Duration by) {
+        wallOrigin += by.toMillis() * Scheduler.MILLISECOND;
+    }
+
+    /** The true date. */
+    public long wallMs() {
+        return Math.floorDiv(wallOrigin + scheduler.now(), Scheduler.MILLISECOND);
+    }
+
     /** How fast each new leader's monotonic clock runs. */
     public void setClockRates(DoubleSupplier clockRates) {
         this.clockRates = clockRates;
@@ -120,6 +139,9 @@ public final class World {
     /** A site that is down routes and answers nothing, and its leaders crash. */
     public void setSiteDown(int site, boolean down) {
         network.setDown(site, down);
+        if (down) {
+            agents.set(site, startAgent(site));
+        }
         groups.stream()
                 .flatMap(group -> group.running().stream())
                 .filter(process -> down && process.site() == site)
@@ -133,10 +155,12 @@ public final class World {
         }
         LeaderProcess leader = addressing.apply(groups.get(cell));
         int site = leader.site();
-        network.send(
-                from,
-                site,
-                () -> leader.request(request, answer -> network.send(site, from, () -> reply.accept(answer))));
+        long sentAt = scheduler.now();
+        Consumer<Answer> back = answer -> network.send(site, from, () -> {
+            watcher.delivered(answer, sentAt);
+            reply.accept(answer);
+        });
+        network.send(from, site, () -> leader.request(request, back));
     }
 
     Policy policy() {
@@ -175,6 +199,17 @@ public final class World {
     void sendProbe(int from, String site, Message.Probe probe) {
         int to = network.estate().siteIndex(site);
         network.send(from, to, () -> deliverToAgent(to, probe));
+    }
+
+    /** Each run has a clock of its own. Every other one is slow, which is the way that could stretch a loan's term. */
+    private Agent startAgent(int site) {
+        long run = agentsStarted++;
+        long startedAt = scheduler.now();
+        double rate = run % 2 == 0 ? 1 : 0.995;
+        return new Agent(
+                network.estate().site(site).name(),
+                new AgentWires(site),
+                () -> new ClockReading(run, (long) ((scheduler.now() - startedAt) * rate)));
     }
 
     /** A late message reaches whoever leads at that node by then. */

@@ -1,0 +1,128 @@
+package dev.tollgate.admission.attempts;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A query on its way to a decision. A retry under the same ID joins it. Only the pipeline changes its state. */
+public final class Attempt {
+    /** Every road starts from {@code PLANNING}, and leads back to it or to the end. */
+    public enum State {
+        /** In the intake, or being planned. */
+        PLANNING,
+        /** Booked, while its probes and loans come in. */
+        SECURING,
+        /** In the waiting room. */
+        WAITING,
+        /** Its decision is on the way through the log. */
+        COMMITTING,
+        /** Answered and forgotten. A cancellation leads here from any state. */
+        DONE;
+
+        boolean leadsTo(State next) {
+            return switch (this) {
+                case PLANNING -> next != PLANNING;
+                case SECURING -> next == COMMITTING || next == PLANNING || next == DONE;
+                case WAITING, COMMITTING -> next == PLANNING || next == DONE;
+                case DONE -> false;
+            };
+        }
+    }
+
+    /** One request that waits for the decision. */
+    public static final class Caller {
+        public final Query query;
+        public final Consumer<Answer> reply;
+        /** The first batch to be proposed after it came. */
+        public final long nextSeq;
+
+        public Timeline.Timeout timeout = Timeline.Timeout.NONE;
+
+        public Caller(Query query, Consumer<Answer> reply, long nextSeq) {
+            this.nextSeq = nextSeq;
+            this.query = query;
+            this.reply = reply;
+        }
+
+        public void answer(Answer answer) {
+            timeout.cancel();
+            reply.accept(answer);
+        }
+    }
+
+    public final Query query;
+    /** The query's value, capped for its tenant. */
+    public final double value;
+    /** A stamp: only a later probe proves anything for this query. */
+    public final long arrivedAt;
+    /** When its {@code max_wait_s} is over. */
+    public final long waitsUntil;
+    /** A quote is planned like any query, and then only answered. */
+    public final boolean isQuote;
+
+    public final List<Caller> callers = new ArrayList<>(1);
+
+    /** The memory that it counts for while it is undecided. */
+    public long bytes;
+    /** How long it is expected to run. */
+    public double expectedS;
+    /** The core-seconds that it takes for each unit of its value. */
+    public double bulk;
+    /** When it stops waiting for probes and loans. The first plan sets it. */
+    public long deadline = Timeline.NEVER;
+    /** Plans that have fallen through since it last waited. */
+    public int failedPlans;
+    /** Why it was last refused, or why its last plan fell through. */
+    public Decision.@Nullable Rejection lastSetback;
+    /** How often it has gone to the waiting room. */
+    public int waits;
+    /** How long its last plan took. */
+    public long planningTime;
+    /** The value that others are thought to have lost to room that was held for it. */
+    public double holdingCost;
+
+    public @Nullable Booking booking;
+
+    private State state = State.PLANNING;
+
+    public Attempt(Query query, double value, double maxWaitS, long arrivedAt, boolean isQuote) {
+        this.query = query;
+        this.value = value;
+        this.arrivedAt = arrivedAt;
+        this.isQuote = isQuote;
+        waitsUntil = arrivedAt + (long) (maxWaitS * Timeline.SECOND);
+    }
+
+    public boolean is(State wanted) {
+        return state == wanted;
+    }
+
+    public void moveTo(State next) {
+        if (!state.leadsTo(next)) {
+            throw new IllegalStateException(query.id() + " cannot go from " + state + " to " + next);
+        }
+        state = next;
+    }
+
+    public boolean mayWait() {
+        return waitsUntil > arrivedAt;
+    }
+
+    /** All of the time for which it may wait. */
+    public long longestWait() {
+        return waitsUntil - arrivedAt;
+    }
+
+    public boolean wasPlanned() {
+        return deadline != Timeline.NEVER;
+    }
+
+    public boolean admissionProposed() {
+        return state == State.COMMITTING && booking != null;
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tollgate.admission.attempts;
+
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.TenantClaims;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import java.util.Arrays;
+
+/** A placement that counts against the room while its proofs of life and its loans are gathered. */
+public final class Booking {
+    /** What becomes of bookings. */
+    public interface Listener {
+        /** Nothing is missing any more. */
+        void secured(Booking booking);
+
+        /** It cannot be secured, because of this resource. */
+        void failed(Booking booking, ResourceState state);
+    }
+
+    public final Attempt attempt;
+    public final Decision.Admission admission;
+    public final Claims claims;
+    /** The record that admits it. */
+    public final Entry.Admit entry;
+    /** By claim: whether the cell holds it. */
+    public final boolean[] earmarked;
+    /** Only probes from this stamp on count. */
+    public final long provenSince;
+
+    private final Estate plannedUnder;
+
+    /** The proofs and loans that have yet to come. */
+    public int missing;
+    /** False once it is proposed or given up. */
+    public boolean open = true;
+
+    public Timeline.Timeout timeout = Timeline.Timeout.NONE;
+
+    public Booking(Attempt attempt, Entry.Admit entry, Claims claims, long provenSince, Estate plannedUnder) {
+        this.attempt = attempt;
+        this.entry = entry;
+        this.claims = claims;
+        this.provenSince = provenSince;
+        this.plannedUnder = plannedUnder;
+        admission = entry.decision();
+        earmarked = new boolean[claims.size()];
+    }
+
+    /** Whether the ledger would count it against a quota, pool or budget that its plan did not. */
+    public boolean missesALimitOf(Estate estate) {
+        if (estate.charter().version() == plannedUnder.charter().version()) {
+            return false;
+        }
+        Claims planned = claimsUnder(plannedUnder);
+        return Arrays.stream(claimsUnder(estate).resources())
+                .anyMatch(resource ->
+                        estate.resource(resource).kind() == Resource.Kind.QUOTA && planned.amountOf(resource) == 0);
+    }
+
+    private Claims claimsUnder(Estate estate) {
+        Placement placement = admission.placement();
+        TenantLimit tenant = estate.rulesOf(attempt.query.tenant());
+        Claims held = Claims.of(estate, attempt.query.tenant(), placement.reserved());
+        return held == null
+                ? Claims.NONE
+                : held.plus(TenantClaims.ofPools(estate, tenant, placement, entry.guaranteed()))
+                        .plus(TenantClaims.ofBill(estate, tenant, placement));
+    }
+
+    public void gotOne(Listener listener) {
+        if (--missing == 0 && open) {
+            listener.secured(this);
+        }
+    }
+}

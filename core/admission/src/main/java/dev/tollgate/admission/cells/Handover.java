@@ -1,0 +1,140 @@
+package dev.tollgate.admission.cells;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.ledger.Custody;
+import dev.tollgate.ledger.Fences;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Ownership;
+import dev.tollgate.model.Resource;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One resource's change of owner. The move closes the resource's old index, and the heir withholds what may still be in use
+ * under it. Every cell works out that bound, and tells the others. It only falls, so the lowest from any source is right.
+ *
+ * <pre>
+ *           every cell has the move                    nothing is in use
+ * ANNOUNCED -----------------------> DRAINING ------------------------------> DRAINED
+ *                                     |    ^
+ *          the former owner is fenced v    | the fenced cells' leases, or the budget's period, have ended
+ *                                   OUTWAITING
+ * </pre>
+ *
+ * @param number its place among the estate's moves
+ * @param heard by cell, the latest gossip of each other cell that is not fenced, or null
+ */
+record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gossip> heard) {
+    /** Only the last is logged. From then on the former owner is never waited for, whatever becomes of it. */
+    enum State {
+        ANNOUNCED,
+        DRAINING,
+        OUTWAITING,
+        DRAINED
+    }
+
+    private static final long UNKNOWN = Custody.EVERYTHING;
+
+    State state() {
+        Custody.Closing closing = closing(number);
+        if (closing != null && closing.drained()) {
+            return State.DRAINED;
+        } else if (heir() >= ledger.custody().settledResources()) {
+            return State.ANNOUNCED;
+        }
+        return ledger.fenced(move().formerOwner()) && cells().anyMatch(this::isAwaited)
+                ? State.OUTWAITING
+                : State.DRAINING;
+    }
+
+    /** The index under which the resource is open now, after any later moves. */
+    int heir() {
+        return ledger.estate().successor(move().from());
+    }
+
+    /** The most that is in use under the old index. */
+    long bound() {
+        return switch (state()) {
+            case ANNOUNCED -> UNKNOWN;
+            case DRAINING ->
+                lowestKnown(ledger.fenced(move().formerOwner()) ? usedByTheLiving() : use(move().formerOwner()));
+            case OUTWAITING -> lowestKnown(UNKNOWN);
+            case DRAINED -> 0;
+        };
+    }
+
+    /** What this cell answers for under the old index: its reservations, and its loans if it was the owner. */
+    long ownUse() {
+        int index = move().from();
+        return ledger.reserved()[index]
+                + (move().formerOwner() == ledger.cell() ? ledger.loans().outstanding(index) : 0);
+    }
+
+    static long sum(long one, long other) {
+        return Math.min(UNKNOWN, one + other);
+    }
+
+    private long lowestKnown(long worked) {
+        boolean isHeir = ledger.estate().resource(heir()).owner() == ledger.cell();
+        return living().mapToLong(cell -> told(cell, Message.Status::bounds))
+                .reduce(Math.min(worked, isHeir ? ledger.custody().withheld(heir()) : UNKNOWN), Math::min);
+    }
+
+    /** The former owner knew of all use. Without it, every cell must speak for itself. */
+    private long usedByTheLiving() {
+        return living().mapToLong(this::use).reduce(0, Handover::sum);
+    }
+
+    private long use(int cell) {
+        return cell == ledger.cell() ? ownUse() : told(cell, Message.Status::formerUse);
+    }
+
+    private long told(int cell, Function<Message.Status, long @Nullable []> byMove) {
+        Message.Gossip gossip = cell == ledger.cell() ? null : heard.apply(cell);
+        Message.Status status = gossip == null ? null : gossip.status();
+        long[] figures = status == null ? null : byMove.apply(status);
+        return figures == null || number >= figures.length ? UNKNOWN : figures[number];
+    }
+
+    /** Whether it is fenced, and its queries may still run or its bills still count. */
+    private boolean isAwaited(int cell) {
+        if (!ledger.fenced(cell)) {
+            return false;
+        } else if (resource().isBudget()) {
+            return ledger.mayHaveSpent(cell, resource());
+        }
+        // The operator's word at a later move of the same resource is as good.
+        List<Ownership.Move> moves = ledger.estate().moves();
+        return IntStream.range(number, moves.size())
+                .filter(later -> ledger.estate().successor(moves.get(later).from()) == heir())
+                .mapToObj(this::closing)
+                .noneMatch(closing -> closing != null && ledger.clockMs() >= runOutAtMs(cell, closing));
+    }
+
+    private long runOutAtMs(int fenced, Custody.Closing closing) {
+        return Fences.runOutAtMs(Math.max(ledger.fences().atMs()[fenced], closing.sinceMs()), closing.leasesEndInS());
+    }
+
+    private Custody.@Nullable Closing closing(int move) {
+        return ledger.custody().closingOf(move, ledger.estate(), ledger.cell());
+    }
+
+    private IntStream living() {
+        return cells().filter(cell -> !ledger.fenced(cell));
+    }
+
+    private IntStream cells() {
+        return IntStream.range(0, ledger.estate().cellCount());
+    }
+
+    private Resource resource() {
+        return ledger.estate().resource(move().from());
+    }
+
+    private Ownership.Move move() {
+        return ledger.estate().moves().get(number);
+    }
+}

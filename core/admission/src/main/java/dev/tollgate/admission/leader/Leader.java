@@ -1,0 +1,238 @@
+package dev.tollgate.admission.leader;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Outbox;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.cells.GossipExchange;
+import dev.tollgate.admission.cells.RollbackDetector;
+import dev.tollgate.admission.loans.CellLoans;
+import dev.tollgate.admission.requests.AdminHandler;
+import dev.tollgate.admission.requests.Jurisdiction;
+import dev.tollgate.admission.requests.ProblemLog;
+import dev.tollgate.admission.requests.Promises;
+import dev.tollgate.admission.requests.QueryHandler;
+import dev.tollgate.admission.scheduling.Pipeline;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.status.CellReport;
+import dev.tollgate.admission.status.WaitingQuery;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Decisions;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.placement.Policy;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A cell's leader, for one epoch. It plans ahead of the log, and is thrown away when the epoch ends. One thread calls
+ * it, with times in microseconds of a monotonic clock. Only {@link #advance} acts on the world.
+ */
+public final class Leader {
+    private static final long SWEEP_PERIOD = 100 * Timeline.MILLISECOND;
+
+    private final LeaderContext context;
+    private final Timeline time;
+    private final ResourceStates states;
+    private final QueryHandler queries;
+    private final Pipeline pipeline;
+    private final CellLoans loans;
+    private final RollbackDetector rollbacks;
+    private final GossipExchange exchange;
+    private final AdminHandler admin;
+    private final Jurisdiction jurisdiction;
+    private final LeaseClock leaseClock;
+    private final ProblemLog problemLog;
+    private final Promises promises;
+    private final PriceCheckpoint priceCheckpoint;
+
+    private boolean reclaiming;
+
+    /**
+     * Starts to lead.
+     *
+     * @param opening the result of committing {@link Batch#opening}
+     * @param node where echoes should be sent
+     */
+    public Leader(Applied opening, String node, Decisions decisions, Policy policy, Outbox outbox, long nowMicros) {
+        context = LeaderContext.open(opening, node, policy, outbox, nowMicros);
+        time = context.time();
+        states = context.states();
+        loans = new CellLoans(context);
+        rollbacks = new RollbackDetector(context);
+        queries = new QueryHandler(context, decisions);
+        pipeline = queries.pipeline();
+        exchange = new GossipExchange(context, loans, rollbacks);
+        admin = new AdminHandler(context, queries::undecidedCount, pipeline.waitingRoom()::size);
+        jurisdiction = new Jurisdiction(states, rollbacks);
+        problemLog = new ProblemLog(context);
+        leaseClock = new LeaseClock(context);
+        promises = new Promises(context, loans);
+        priceCheckpoint = new PriceCheckpoint(context, opening.notes());
+        BudgetClock.start(context);
+        time.at(nowMicros, this::sweep);
+    }
+
+    /**
+     * For a cell whose replicas have all just started: it serves only once the others have said how far it had come.
+     *
+     * @param cells how many the node has addresses of, with its own
+     */
+    public void awaitWitnesses(int cells) {
+        rollbacks.await(cells);
+    }
+
+    /** The reply is called exactly once, on this thread. */
+    public void request(Request request, Consumer<Answer> caller, long nowMicros) {
+        time.moveTo(nowMicros);
+        Consumer<Answer> reply = promises.guarding(request, caller);
+        Answer obstacle = jurisdiction.obstacle(request);
+        if (obstacle != null) {
+            reply.accept(obstacle);
+        } else if (request instanceof Request.Submit submit) {
+            queries.submit(submit.query(), submit.timeoutMs(), reply);
+        } else if (request instanceof Request.Complete complete) {
+            queries.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
+        } else if (request instanceof Request.Renew renew) {
+            queries.renew(renew.id(), reply);
+        } else if (request instanceof Request.Get get) {
+            queries.act(new Entry.Read(get.id()), get.id(), reply);
+        } else if (request instanceof Request.Cancel cancel) {
+            queries.act(new Entry.Cancel(cancel.id()), cancel.id(), reply);
+        } else if (request instanceof Request.Quote quote) {
+            queries.quote(quote.query(), reply);
+        } else if (request instanceof Request.Amend amend) {
+            admin.amend(amend.topology(), amend.baseVersion(), reply);
+        } else if (request instanceof Request.Assign assign) {
+            admin.assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply);
+        } else if (request instanceof Request.Fence fence) {
+            admin.fence(fence.cell(), reply);
+        } else if (request instanceof Request.ListQueries) {
+            context.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Waiting(waiting()));
+        } else if (request instanceof Request.LogProblems look) {
+            CellReport report = peek().withReplicas(look.replicas());
+            problemLog.look(report);
+            reply.accept(new Answer.Reported(report));
+        } else if (request instanceof Request.Report) {
+            admin.report(reply);
+        } else if (request instanceof Request.RaiseFeatureLevel raise) {
+            admin.raiseFeatureLevel(raise.level(), reply);
+        } else if (request instanceof Request.Sync) {
+            admin.sync(reply);
+        } else {
+            reply.accept(new Answer.Invalid("", "A leader cannot serve " + request.getClass()));
+        }
+    }
+
+    public void receive(Message message, long nowMicros) {
+        time.moveTo(nowMicros);
+        boolean recovered;
+        if (message instanceof Message.Echo echo) {
+            recovered = pipeline.proofs().hear(echo);
+        } else if (message instanceof Message.Gossip gossip) {
+            recovered = exchange.hear(gossip);
+        } else if (message instanceof Message.Probe || message instanceof Message.Crossing) {
+            return; // Meant for an agent whose address this replica has taken over.
+        } else {
+            throw new IllegalArgumentException("A leader cannot take " + message.getClass());
+        }
+        if (recovered) {
+            pipeline.waitingRoom().somethingRecovered();
+        }
+    }
+
+    /** Takes the result of the oldest batch that this leader proposed and has not had back. */
+    public void applied(Applied applied, long nowMicros) {
+        time.moveTo(nowMicros);
+        if (states.takeUp(applied.books())) {
+            context.silences().takeUp(states.estate());
+            context.pricing().amend(states.estate());
+            context.peers().takeUpEstate();
+            loans.takeUpEstate();
+            pipeline.takeUpEstate();
+        }
+        context.leases().add(applied);
+        context.proposals().applied(applied);
+        context.leases().removeReleased(applied);
+        applied.released().forEach(pipeline::released);
+    }
+
+    /**
+     * Plans, proposes and sends. Call it after each group of inputs, and at the time that it returns, which may be now.
+     *
+     * @param wallMs the wall clock, which only labels events
+     */
+    public long advance(long nowMicros, long wallMs) {
+        time.moveTo(nowMicros);
+        time.runDue();
+        leaseClock.tickIfDue(reclaiming);
+        reviewChanges();
+        pipeline.proposeSecured();
+        if (pipeline.plansAreSlow()) {
+            context.proposals().flushIfDue(wallMs);
+        }
+        pipeline.planSome();
+        reviewChanges();
+        settleLoans();
+        context.proposals().flushIfDue(wallMs);
+        pipeline.proofs().sendIfDue();
+        long next = Math.min(exchange.sendDue(), Math.min(time.nextDue(), pipeline.nextDue()));
+        return !states.anyChanged()
+                ? Math.max(time.now(), Math.min(next, context.proposals().nextFlush()))
+                : time.now();
+    }
+
+    /** What {@link Request.Report} answers, but with no proof that this still leads, and with no effect. */
+    public CellReport peek() {
+        return admin.cellReport();
+    }
+
+    /** The queries that wait for room, the oldest first. Like {@link #peek}, it has no effect. */
+    public List<WaitingQuery> waiting() {
+        return pipeline.waitingRoom().list();
+    }
+
+    /** Those whose new queries it would refuse now, which whoever feeds it can do more cheaply. */
+    public Set<String> overloadedTenants() {
+        return pipeline.overloadedTenants();
+    }
+
+    /** Tells every open request to try again. The leader must not be used afterwards. */
+    public void resign() {
+        context.proposals().abandon();
+        queries.resign();
+        promises.resign();
+    }
+
+    /** A review may drop a booking, and so change further resources. */
+    private void reviewChanges() {
+        while (states.anyChanged()) {
+            for (ResourceState state : states.takeChanged()) {
+                loans.recount(state);
+                pipeline.review(state);
+            }
+        }
+    }
+
+    /** It comes after planning, so that a query whose loan fell short can use the part that came. */
+    private void settleLoans() {
+        if (!rollbacks.awaited() && !rollbacks.wentBack()) {
+            loans.settle();
+        }
+    }
+
+    private void sweep() {
+        pipeline.sweep(SWEEP_PERIOD);
+        promises.sweep();
+        reclaiming = exchange.sweep();
+        if (!rollbacks.awaited() && !rollbacks.wentBack()) {
+            admin.leaveLevelZero();
+        }
+        context.pricing().advance(states, time.nowS());
+        priceCheckpoint.writeIfDue();
+        time.at(time.now() + SWEEP_PERIOD, this::sweep);
+    }
+}

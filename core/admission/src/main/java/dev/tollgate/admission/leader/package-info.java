@@ -1,0 +1,2 @@
+/** Puts the parts together as a cell's leader, and keeps its clocks. */
+package dev.tollgate.admission.leader;

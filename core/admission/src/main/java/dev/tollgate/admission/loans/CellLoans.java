@@ -1,0 +1,137 @@
+package dev.tollgate.admission.loans;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Peer;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.ledger.Claims;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** All of one cell's loans: one from each other cell, and one to each. */
+public final class CellLoans {
+    private final LeaderContext context;
+    private final ResourceStates states;
+    private final List<LentLoan> lent = new ArrayList<>();
+    private final List<BorrowedLoan> borrowed = new ArrayList<>();
+    private final Lender lender;
+    private final BitSet unsettled = new BitSet();
+    private final BitSet unsettledPooledSites = new BitSet();
+    private Runnable onCoverChange = () -> {};
+
+    public CellLoans(LeaderContext context) {
+        this.context = context;
+        states = context.states();
+        lender = new Lender(context, lent);
+        takeUpEstate();
+    }
+
+    /** Called when a term has been granted, or leases may have ended with one. */
+    public void listen(Runnable listener) {
+        onCoverChange = listener;
+    }
+
+    public void takeUpEstate() {
+        lender.takeUpEstate();
+        List<Peer> peers = context.peers().all();
+        for (Peer peer : peers.subList(lent.size(), peers.size())) {
+            lent.add(new LentLoan(context, peer, lender::recount));
+            borrowed.add(new BorrowedLoan(context, peer, () -> onCoverChange.run()));
+        }
+        lent.forEach(Loan::takeUpEstate);
+        borrowed.forEach(Loan::takeUpEstate);
+        lent.forEach(Loan::review);
+        borrowed.forEach(Loan::review);
+        IntStream.range(0, states.count()).mapToObj(states::get).forEach(this::recount);
+    }
+
+    public BorrowedLoan from(int owner) {
+        return borrowed.get(context.peers().placeOf(owner));
+    }
+
+    /** The loans on which the claims rest. */
+    public List<BorrowedLoan> behind(Claims claims) {
+        return Arrays.stream(claims.resources())
+                .map(resource -> states.get(resource).resource().owner())
+                .filter(owner -> owner != states.cell())
+                .distinct()
+                .mapToObj(this::from)
+                .toList();
+    }
+
+    /** The peer's gossip has just replaced {@code earlier}. */
+    public void hear(Message.Gossip gossip, Message.@Nullable Gossip earlier) {
+        to(gossip.cell()).hear(gossip.asBorrower(), earlier == null ? null : earlier.asBorrower());
+        Message.Offer comparable = earlier != null
+                        && earlier.charterVersion() == gossip.charterVersion()
+                        && Arrays.equals(
+                                earlier.asOwner().draining(), gossip.asOwner().draining())
+                ? earlier.asOwner()
+                : null;
+        from(gossip.cell()).hear(gossip.asOwner(), comparable);
+    }
+
+    public Message.Offer offerTo(int borrower) {
+        return lender.offerTo(to(borrower));
+    }
+
+    public Message.Demand demandOn(int owner) {
+        return from(owner).demand();
+    }
+
+    /** Returns whether lease time must run, for something that is out to come back. */
+    public boolean sweep() {
+        lender.sweep();
+        borrowed.forEach(BorrowedLoan::sweep);
+        boolean timed = false;
+        for (LentLoan loan : lent) {
+            timed |= loan.sweep();
+        }
+        return timed;
+    }
+
+    /** Brings a changed resource's figures up to date, before anything is planned on them. */
+    public void recount(ResourceState resource) {
+        if (resource.owned) {
+            lender.recount(resource);
+        } else {
+            from(resource.resource().owner()).recount(resource);
+        }
+        ResourceState site = resource.rule.isPool() ? states.siteOf(resource) : resource;
+        if (!states.poolsOf(site).isEmpty()) {
+            unsettledPooledSites.set(site.index);
+        }
+        if (states.poolsOf(resource).isEmpty()) {
+            unsettled.set(resource.index);
+        }
+    }
+
+    /** Lends, asks for or returns what has changed. A site follows its pools into the same batch. */
+    public void settle() {
+        if (!lent.isEmpty()) {
+            settle(unsettled);
+            settle(unsettledPooledSites);
+        }
+    }
+
+    private void settle(BitSet resources) {
+        for (int index = resources.nextSetBit(0); index >= 0; index = resources.nextSetBit(index + 1)) {
+            ResourceState resource = states.get(index);
+            if (resource.owned) {
+                lender.lend(resource);
+            } else {
+                from(resource.resource().owner()).settle(resource);
+            }
+        }
+        resources.clear();
+    }
+
+    private LentLoan to(int borrower) {
+        return lent.get(context.peers().placeOf(borrower));
+    }
+}

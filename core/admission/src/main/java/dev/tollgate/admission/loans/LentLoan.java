@@ -1,0 +1,163 @@
+package dev.tollgate.admission.loans;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Peer;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Loans;
+import dev.tollgate.ledger.TermRequest;
+import dev.tollgate.ledger.Terms;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The owner's end of a {@link Loan}. It grants terms, and takes back what a lost borrower can no longer be using. */
+final class LentLoan extends Loan {
+    /** A borrower must log every write-off before it gets a new term, so ending pins must leave it the time to. */
+    private static final long WRITE_OFF_GAP = 5 * Timeline.SECOND;
+
+    private final Consumer<ResourceState> recount;
+    private @Nullable TermRequest lastProposed;
+    private long writtenOffAt = Timeline.LONG_AGO;
+
+    LentLoan(LeaderContext context, Peer borrower, Consumer<ResourceState> recount) {
+        super(context, borrower, context.states().cell(), borrower.cell);
+        this.recount = recount;
+    }
+
+    /** Nothing is lent to a borrower until it has logged the last write-off. */
+    @Override
+    Cover cover() {
+        return states.ledger().loans().terms().lapsed(peer.cell) ? Cover.OVER : Cover.FRESH;
+    }
+
+    @Override
+    void recount(ResourceState resource) {
+        recount.accept(resource);
+    }
+
+    /** The borrower's gossip has just replaced {@code earlier}. */
+    void hear(Message.Demand demand, Message.@Nullable Demand earlier) {
+        review();
+        TermRequest request = demand.term();
+        if (request != null && (lastProposed == null || request.follows(lastProposed))) {
+            lastProposed = request;
+            context.proposals().add(new Entry.GrantTerm(peer.cell, request), outcome -> {
+                review();
+                peer.hurry();
+            });
+        }
+        ResourceState[] resources = resources();
+        Loans committed = states.ledger().loans();
+        for (int line = 0; line < Math.min(resources.length, demand.need().length); line++) {
+            ResourceState resource = resources[line];
+            if (demand.returned()[line] > returned(resource)) {
+                // A deposed leader can hear of the return of what only its successor has lent.
+                raiseReturned(resource, Math.min(demand.returned()[line], committed.lent(resource.index, peer.cell)));
+            }
+            if (earlier == null
+                    || line >= earlier.need().length
+                    || earlier.need()[line] != demand.need()[line]
+                    || earlier.warm()[line] != demand.warm()[line]) {
+                resource.touch();
+            }
+        }
+    }
+
+    /** Returns whether something is out that time alone may bring back. */
+    boolean sweep() {
+        review();
+        boolean mayLapse = writeOffIfDue();
+        return (state() == State.FENCED && reclaim()) || mayLapse;
+    }
+
+    void lend(ResourceState resource, long amount) {
+        raiseLent(resource, lent(resource) + amount);
+    }
+
+    /** Whether the borrower has said what it needs of the resource, and would hand back what it does not. */
+    boolean follows(ResourceState resource) {
+        return demandFor(resource) != null;
+    }
+
+    /** All that a silent cell holds counts as needed, since none of it can be recalled. */
+    long need(ResourceState resource) {
+        Message.Demand demand = demandFor(resource);
+        return demand == null ? outstanding(resource) : demand.need()[resource.line];
+    }
+
+    long use(ResourceState resource) {
+        return Math.min(outstanding(resource), need(resource));
+    }
+
+    boolean isWarm(ResourceState resource) {
+        Message.Demand demand = demandFor(resource);
+        return demand != null && demand.warm()[resource.line];
+    }
+
+    Message.@Nullable Grant grant() {
+        Loans loans = states.ledger().loans();
+        Terms.Granted granted = loans.terms().grantedTo(peer.cell);
+        if (granted == null) {
+            return null;
+        }
+        long[] returned = granted.lapsed()
+                ? Arrays.stream(resources())
+                        .mapToLong(resource -> loans.returned(resource.index, peer.cell))
+                        .toArray()
+                : null;
+        return new Message.Grant(granted.request().withoutPins(), granted.lapses(), granted.lapsedToMs(), returned);
+    }
+
+    private Message.@Nullable Demand demandFor(ResourceState resource) {
+        Message.Gossip gossip = peer.latest();
+        return gossip != null
+                        && state().followsNeed()
+                        && resource.line < gossip.asBorrower().need().length
+                ? gossip.asBorrower()
+                : null;
+    }
+
+    private boolean writeOffIfDue() {
+        Terms.Granted granted = states.ledger().loans().terms().grantedTo(peer.cell);
+        if (granted == null) {
+            return false;
+        }
+        long clockMs = states.ledger().clockMs();
+        if (granted.remainingMs(clockMs) == 0
+                && context.time().now() - writtenOffAt >= WRITE_OFF_GAP
+                && holdsMoreThan(granted.pinned(clockMs))) {
+            writtenOffAt = context.time().now();
+            proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
+        }
+        return holdsMoreThan(granted.standing());
+    }
+
+    private boolean holdsMoreThan(Map<Integer, Long> amounts) {
+        for (ResourceState resource : resources()) {
+            long outstanding = states.ledger().loans().outstanding(resource.index, peer.cell);
+            if (outstanding > 0 && resource.rule.lapses() && outstanding > amounts.getOrDefault(resource.index, 0L)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A fence also frees the standing shares. Returns whether anything is still out. */
+    private boolean reclaim() {
+        LedgerView ledger = states.ledger();
+        boolean leasesRanOut = ledger.reclaimable(peer.cell);
+        boolean anyOut = false;
+        for (ResourceState resource : resources()) {
+            if (leasesRanOut && outstanding(resource) > 0 && !ledger.mayHaveSpent(peer.cell, resource.resource())) {
+                raiseReturned(resource, lent(resource));
+            }
+            anyOut |= outstanding(resource) > 0;
+        }
+        return anyOut;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tollgate.admission.scheduling;
+
+import dev.tollgate.admission.attempts.Booking;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sets aside what the cell holds for its bookings, oldest first, so that a loan goes to the query that asked for it. */
+final class Earmarks {
+    /** A booking's share of a resource that the cell does not hold yet. */
+    private record Shortfall(Booking booking, int claim) {
+        long amount() {
+            return booking.claims.amounts()[claim];
+        }
+    }
+
+    private final ResourceStates states;
+    private final Timeline time;
+    private final Booking.Listener listener;
+
+    /** By resource, oldest first. */
+    private final Map<Integer, List<Shortfall>> shortfalls = new HashMap<>();
+
+    Earmarks(ResourceStates states, Timeline time, Booking.Listener listener) {
+        this.states = states;
+        this.time = time;
+        this.listener = listener;
+    }
+
+    /** All that the cell lacks is asked for at once. Pools come last among the claims, and are wanted before their sites. */
+    void book(Booking booking) {
+        for (int claim = booking.claims.size() - 1; claim >= 0; claim--) {
+            ResourceState resource = resourceOf(booking, claim);
+            long amount = booking.claims.amounts()[claim];
+            resource.markBooked(time.now());
+            if (canEarmark(resource, booking, amount)) {
+                resource.addBooked(amount, 0);
+                booking.earmarked[claim] = true;
+            } else {
+                resource.addBooked(0, amount);
+                shortfalls
+                        .computeIfAbsent(resource.index, index -> new ArrayList<>())
+                        .add(new Shortfall(booking, claim));
+                booking.missing++;
+            }
+        }
+    }
+
+    /** Gives back all that the booking holds or asks for. */
+    void drop(Booking booking) {
+        booking.open = false;
+        booking.timeout.cancel();
+        for (int claim = 0; claim < booking.claims.size(); claim++) {
+            ResourceState resource = resourceOf(booking, claim);
+            long amount = booking.claims.amounts()[claim];
+            if (booking.earmarked[claim]) {
+                resource.addBooked(-amount, 0);
+            } else {
+                resource.addBooked(0, -amount);
+                shortfalls.computeIfPresent(resource.index, (index, line) -> {
+                    line.removeIf(shortfall -> shortfall.booking == booking);
+                    return line.isEmpty() ? null : line;
+                });
+            }
+        }
+    }
+
+    /** Meets the shortfalls that the resource now can, and fails those that no loan or recall could meet. */
+    void review(ResourceState resource) {
+        List<Shortfall> line = shortfalls.isEmpty() ? null : shortfalls.remove(resource.index);
+        if (line == null) {
+            return;
+        }
+        List<Shortfall> unmet = new ArrayList<>();
+        List<Booking> hopeless = new ArrayList<>();
+        long unclaimed = resource.attainable() - resource.reserved() - resource.earmarked();
+        for (Shortfall shortfall : line) {
+            if (canEarmark(resource, shortfall.booking, shortfall.amount())) {
+                meet(shortfall, resource);
+            } else if (shortfall.amount() > unclaimed || resource.ownerSilent()) {
+                hopeless.add(shortfall.booking);
+                continue;
+            } else {
+                unmet.add(shortfall);
+            }
+            unclaimed -= shortfall.amount();
+        }
+        if (!unmet.isEmpty()) {
+            shortfalls.put(resource.index, unmet);
+        }
+        hopeless.forEach(booking -> listener.failed(booking, resource));
+    }
+
+    private void meet(Shortfall shortfall, ResourceState resource) {
+        resource.addBooked(shortfall.amount(), -shortfall.amount());
+        shortfall.booking.earmarked[shortfall.claim] = true;
+        if (resource.rule.isPool()) {
+            states.siteOf(resource).touch();
+        }
+        shortfall.booking.gotOne(listener);
+    }
+
+    /** A site's cores go only to a booking that holds its pools there, or one could get the pool and another the site. */
+    private boolean canEarmark(ResourceState resource, Booking booking, long amount) {
+        if (!states.poolsOf(resource).isEmpty()) {
+            for (int claim = 0; claim < booking.claims.size(); claim++) {
+                ResourceState pool = resourceOf(booking, claim);
+                if (pool.rule.isPool() && !booking.earmarked[claim] && states.siteOf(pool).index == resource.index) {
+                    return false;
+                }
+            }
+        }
+        return resource.canEarmark(amount);
+    }
+
+    private ResourceState resourceOf(Booking booking, int claim) {
+        return states.get(booking.claims.resources()[claim]);
+    }
+}

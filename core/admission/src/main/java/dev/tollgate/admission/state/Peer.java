@@ -1,0 +1,70 @@
+package dev.tollgate.admission.state;
+
+import dev.tollgate.admission.Message;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader has heard from another cell, and when it next writes to it. */
+public final class Peer {
+    public final int cell;
+
+    private Message.@Nullable Gossip latest;
+    private long heardAt;
+    private boolean silent;
+    private long sentAt = Timeline.LONG_AGO;
+    private boolean urgent;
+
+    Peer(int cell, long now) {
+        this.cell = cell;
+        heardAt = now;
+    }
+
+    /** However old it is. */
+    public Message.@Nullable Gossip latest() {
+        return latest;
+    }
+
+    /** Its latest gossip, unless that is too old to act on. */
+    public Message.@Nullable Gossip current() {
+        return silent ? null : latest;
+    }
+
+    /** If it has not been heard, when this leader learned of it. */
+    public long heardAt() {
+        return heardAt;
+    }
+
+    public boolean silent() {
+        return silent;
+    }
+
+    /** False if a later message has already been heard. */
+    public boolean isNews(Message.Gossip gossip) {
+        return latest == null
+                || gossip.epoch() > latest.epoch()
+                || (gossip.epoch() == latest.epoch() && gossip.stamp() > latest.stamp());
+    }
+
+    public void heard(Message.Gossip gossip, long now) {
+        latest = gossip;
+        heardAt = now;
+        silent = false;
+    }
+
+    public void fellSilent() {
+        silent = true;
+    }
+
+    /** Something waits for the next message to it. */
+    public void hurry() {
+        urgent = true;
+    }
+
+    public long nextSendAt(long leastGap) {
+        return urgent ? sentAt + leastGap : Timeline.NEVER;
+    }
+
+    public void sent(long now) {
+        urgent = false;
+        sentAt = now;
+    }
+}

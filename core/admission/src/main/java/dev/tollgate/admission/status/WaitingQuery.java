@@ -1,0 +1,14 @@
+package dev.tollgate.admission.status;
+
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query in a leader's waiting room.
+ *
+ * @param held the room that is held for it, by resource name, in millicores or kbit/s
+ */
+public record WaitingQuery(
+        Query query, double waitedS, Decision.@Nullable Rejection lastRefusal, Map<String, Long> held) {}

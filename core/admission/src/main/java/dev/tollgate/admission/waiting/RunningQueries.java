@@ -1,0 +1,207 @@
+package dev.tollgate.admission.waiting;
+
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Resource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * What this leader has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
+ * It does not know the queries of other cells or earlier leaders, and takes them to be like its own.
+ */
+final class RunningQueries {
+    /**
+     * How some room will fall free, if nothing more is admitted to it.
+     *
+     * @param at when the last of it does, or {@link Timeline#NEVER}
+     * @param cost the value that is turned away if it is held until then
+     */
+    record Forecast(long at, double cost) {}
+
+    private static final class Tenant {
+        double work;
+        int queries;
+    }
+
+    private static final class Running {
+        final String tenant;
+        final double value;
+        final double valuePerS;
+        final double work;
+        final Claims claims;
+        final long plannedEnd;
+        boolean ended;
+
+        Running(Attempt attempt, Claims claims, long plannedEnd) {
+            tenant = attempt.query.tenant();
+            value = attempt.value;
+            valuePerS = attempt.value / attempt.expectedS;
+            work = workOf(attempt);
+            this.claims = claims;
+            this.plannedEnd = plannedEnd;
+        }
+    }
+
+    private record End(Running query, long at, long amount) {}
+
+    private static final Comparator<End> EARLIEST = Comparator.comparingLong(End::at);
+
+    private final ResourceStates states;
+    private final Timeline time;
+    private final Map<String, Running> byId = new HashMap<>();
+    private final Map<String, Tenant> tenants = new HashMap<>();
+    private final Map<Integer, List<End>> endsByResource = new HashMap<>();
+    private long gatheredAt = Timeline.LONG_AGO;
+
+    RunningQueries(ResourceStates states, Timeline time) {
+        this.states = states;
+        this.time = time;
+    }
+
+    void add(Attempt attempt, Claims claims) {
+        Running query = new Running(attempt, claims, endIfStartedNow(attempt));
+        Tenant tenant = tenants.computeIfAbsent(query.tenant, name -> new Tenant());
+        tenant.work += query.work;
+        tenant.queries++;
+        byId.put(attempt.query.id(), query);
+        forgetOldEnds();
+        for (int claim = 0; claim < claims.size() && !endsByResource.isEmpty(); claim++) {
+            List<End> ends = endsByResource.get(claims.resources()[claim]);
+            if (ends != null) {
+                End end = new End(query, query.plannedEnd, claims.amounts()[claim]);
+                int place = Collections.binarySearch(ends, end, EARLIEST);
+                ends.add(place < 0 ? -place - 1 : place, end);
+            }
+        }
+    }
+
+    void remove(String id) {
+        Running query = byId.remove(id);
+        if (query != null) {
+            query.ended = true;
+            tenants.computeIfPresent(query.tenant, (name, tenant) -> {
+                tenant.work -= query.work;
+                return --tenant.queries == 0 ? null : tenant;
+            });
+        }
+    }
+
+    /** The core-seconds of the query, and of its tenant's running ones. */
+    double workWith(Attempt attempt) {
+        Tenant tenant = tenants.get(attempt.query.tenant());
+        return workOf(attempt) + (tenant == null ? 0 : Math.max(0, tenant.work));
+    }
+
+    private long endIfStartedNow(Attempt attempt) {
+        return time.now() + (long) (Math.min(attempt.expectedS, 1e9) * Timeline.SECOND);
+    }
+
+    /**
+     * Each query that must end costs one like it. Other cells cannot borrow held room,
+     * so they lose all that they would have run there, which is taken to be at least what this one runs. With none of this
+     * leader's queries on the resource, those there are taken to be like the one that asks.
+     */
+    Forecast forecast(ResourceState state, long lacking, Attempt asker) {
+        if (lacking <= 0) {
+            return new Forecast(time.now(), 0);
+        }
+        List<End> ends = endsOn(state);
+        if (ends.isEmpty()) {
+            return new Forecast(endIfStartedNow(asker), asker.value);
+        }
+        double known = ends.stream().mapToLong(End::amount).sum();
+        double scale = Math.max(1, (state.used() - state.held()) / known);
+        double freed = 0;
+        double value = 0;
+        double valuePerS = 0;
+        for (End end : ends) {
+            freed += scale * end.amount;
+            value += end.query.value;
+            valuePerS += end.query.valuePerS;
+            if (freed + 1 >= lacking) {
+                long wait = Math.max(0, end.at - time.now());
+                double others = Math.max(scale - 1, states.estate().cellCount() > 1 ? 1 : 0);
+                double theirs = others * Math.max(value, valuePerS * wait / Timeline.SECOND);
+                double weight = state.resource().kind() == Resource.Kind.LINK ? WaitingRules.LINK_COST : 1;
+                return new Forecast(time.now() + wait, weight * (value + theirs));
+            }
+        }
+        return new Forecast(Timeline.NEVER, value);
+    }
+
+    /** How much of the resource the next query to end will free. */
+    long nextRelease(ResourceState state) {
+        List<End> ends = endsOn(state);
+        return ends.isEmpty() ? 0 : ends.get(0).amount;
+    }
+
+    /** How much of the resource this leader's queries will have freed by then. */
+    long releasedBy(ResourceState state, long at) {
+        return endsOn(state).stream()
+                .takeWhile(end -> end.at <= at)
+                .mapToLong(End::amount)
+                .sum();
+    }
+
+    /** All that is in use or held now, and is not known to be in use then. Money does not come back. */
+    Claims allReleasedBy(long at) {
+        long[] amounts = new long[states.count()];
+        Arrays.setAll(amounts, resource -> states.get(resource).resource().isBudget() ? 0 : states.used(resource));
+        for (Running query : byId.values()) {
+            if (endOf(query) > at) {
+                for (int claim = 0; claim < query.claims.size(); claim++) {
+                    amounts[query.claims.resources()[claim]] -= query.claims.amounts()[claim];
+                }
+            }
+        }
+        return new Claims(IntStream.range(0, amounts.length).toArray(), amounts).map((resource, amount) -> amount);
+    }
+
+    /** The earliest first. */
+    private List<End> endsOn(ResourceState state) {
+        forgetOldEnds();
+        List<End> ends = endsByResource.computeIfAbsent(state.index, this::gatherEnds);
+        ends.removeIf(end -> end.query.ended);
+        return ends;
+    }
+
+    /** Gathering reads every running query, and keeping ends up to date slows each booking. So they are kept for a tick. */
+    private void forgetOldEnds() {
+        if (time.now() - gatheredAt > WaitingRules.TICK) {
+            endsByResource.clear();
+            gatheredAt = time.now();
+        }
+    }
+
+    private List<End> gatherEnds(int resource) {
+        List<End> ends = new ArrayList<>();
+        for (Running query : byId.values()) {
+            long amount = query.claims.amountOf(resource);
+            if (amount > 0) {
+                ends.add(new End(query, endOf(query), amount));
+            }
+        }
+        ends.sort(EARLIEST);
+        return ends;
+    }
+
+    /** A query that is overdue is expected to overrun by as much again. */
+    private long endOf(Running query) {
+        return time.now() + Math.abs(query.plannedEnd - time.now());
+    }
+
+    /** Never 0, so that a query of no cores still has an offer. */
+    private static double workOf(Attempt attempt) {
+        return (attempt.query.cores() + 1e-3) * attempt.expectedS;
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tollgate.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the room of leases that were replaced, since their holders may not have heard of that. It is kept until a request
+ * shows that they have, or until the time that they were promised has run out. A holder runs only one query of a line of
+ * replacements, so the line takes the most that any of them claims, and not their sum.
+ */
+final class ReplacedLeases {
+    private static final class Line {
+        /** Oldest first. */
+        final List<HeldLease> replaced = new ArrayList<>(1);
+
+        /** The latest replacement, and what it holds itself. */
+        String successor = "";
+
+        Claims successorsClaims = Claims.NONE;
+        boolean successorOnShare;
+
+        /** What is reserved here on top of that, and what of it rests on standing shares. */
+        Claims kept = Claims.NONE;
+
+        Claims keptOnShare = Claims.NONE;
+    }
+
+    private final Accounts accounts;
+    private final StandingShares shares;
+
+    /** By the IDs of the replaced leases, and of their successor. */
+    private final Map<String, Line> lines = new HashMap<>();
+
+    private final NavigableSet<HeldLease> byDeadline =
+            new TreeSet<>(Comparator.comparingLong(HeldLease::deadlineMs).thenComparing(HeldLease::id));
+
+    private List<String> dropped = new ArrayList<>();
+
+    ReplacedLeases(Snapshot snapshot, Accounts accounts, StandingShares shares, Leases leases) {
+        this.accounts = accounts;
+        this.shares = shares;
+        Set<Line> all = new LinkedHashSet<>();
+        for (ReplacedLease stored : snapshot.replaced()) {
+            Leases.Held successor = leases.find(stored.successor());
+            Line line = lines.computeIfAbsent(stored.successor(), id -> new Line());
+            extend(line, stored.lease(), stored.successor(), successor == null ? Claims.NONE : successor.claims);
+            line.successorOnShare = successor != null && successor.onShare;
+            all.add(line);
+        }
+        // Once each, since a release would find the accounts half built.
+        all.forEach(this::recount);
+    }
+
+    int size() {
+        return byDeadline.size();
+    }
+
+    /** Call it before the old lease is released, so that its room is never free. */
+    void add(HeldLease old, String successor, Claims successorsClaims) {
+        Line line = lines.computeIfAbsent(old.id(), id -> new Line());
+        extend(line, old, successor, successorsClaims);
+        recount(line);
+    }
+
+    /** Rests a lease that has just been granted on the standing shares, of which it may use its line's part. */
+    void tryToRestOnShares(Leases.Held held) {
+        Line line = lineOf(held.id);
+        shares.tryToRest(held, line == null ? Claims.NONE : line.keptOnShare);
+        if (line != null) {
+            line.successorOnShare = held.onShare;
+            recount(line);
+        }
+    }
+
+    /** All that the held lease's line takes, and so all that its replacement can take over. */
+    Claims roomOf(Leases.Held held) {
+        return held.claims.max(most(predecessorsOf(held.id).stream()));
+    }
+
+    private List<HeldLease> predecessorsOf(String id) {
+        Line line = lineOf(id);
+        return line == null
+                ? List.of()
+                : line.replaced.stream().takeWhile(old -> !old.id().equals(id)).toList();
+    }
+
+    /** Call it before the lease's claims are released. What its predecessors shared with it is then theirs alone. */
+    void ended(String id) {
+        Line line = lineOf(id);
+        if (line != null && line.successor.equals(id)) {
+            line.successorsClaims = Claims.NONE;
+            recount(line);
+        }
+    }
+
+    /** The holder knows that this query was admitted, and so has left those that it replaced. */
+    void heardOf(String id) {
+        predecessorsOf(id).forEach(this::drop);
+    }
+
+    /** The holder has ended this query itself. */
+    void givenUp(String id) {
+        Line line = lineOf(id);
+        if (line != null) {
+            line.replaced.stream().filter(old -> old.id().equals(id)).findAny().ifPresent(this::drop);
+        }
+    }
+
+    void dropIf(Predicate<HeldLease> over) {
+        byDeadline.stream().filter(over).toList().forEach(this::drop);
+    }
+
+    void dropOverdue(long clockMs) {
+        while (!byDeadline.isEmpty() && byDeadline.first().deadlineMs() <= clockMs) {
+            drop(byDeadline.first());
+        }
+    }
+
+    /** The IDs whose room has been given up since the last call. */
+    List<String> takeDropped() {
+        List<String> taken = dropped;
+        dropped = new ArrayList<>(0);
+        return taken;
+    }
+
+    /** Each line's, oldest first. */
+    List<ReplacedLease> stored() {
+        return byDeadline.stream()
+                .map(old -> requireNonNull(lines.get(old.id())))
+                .distinct()
+                .flatMap(line -> line.replaced.stream().map(old -> new ReplacedLease(old, line.successor)))
+                .toList();
+    }
+
+    private @Nullable Line lineOf(String id) {
+        return lines.isEmpty() ? null : lines.get(id);
+    }
+
+    private void extend(Line line, HeldLease old, String successor, Claims successorsClaims) {
+        line.replaced.add(old);
+        line.successor = successor;
+        line.successorsClaims = successorsClaims;
+        line.successorOnShare = false;
+        lines.put(old.id(), line);
+        lines.put(successor, line);
+        byDeadline.add(old);
+    }
+
+    private void drop(HeldLease old) {
+        Line line = requireNonNull(lines.remove(old.id()));
+        line.replaced.removeIf(other -> other.id().equals(old.id()));
+        byDeadline.remove(old);
+
+        dropped.add(old.id());
+        recount(line);
+        if (line.replaced.isEmpty()) {
+            lines.remove(line.successor);
+        }
+    }
+
+    private void recount(Line line) {
+        Claims before = line.kept;
+        line.kept = most(line.replaced.stream()).less(line.successorsClaims);
+        accounts.reserve(line.kept);
+        accounts.release(before);
+        shares.count(line.keptOnShare, -1);
+        line.keptOnShare = most(line.replaced.stream().filter(HeldLease::onShare))
+                .less(line.successorOnShare ? line.successorsClaims : Claims.NONE);
+        shares.count(line.keptOnShare, 1);
+    }
+
+    private static Claims most(Stream<HeldLease> leases) {
+        return leases.map(HeldLease::claims).reduce(Claims.NONE, Claims::max);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.tollgate.simulation.invariants;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What each query's holder has been told, by the answers that reached it, and so until when it may run. */
+final class Holders implements Invariant.Bookkeeper {
+    static final class Holder {
+        final Query query;
+        final Estate estate;
+        final Map<String, Long> held;
+        final int cell;
+        private long askedAt;
+        private long until;
+
+        private Holder(int cell, Event.Admit admit, Estate estate) {
+            this.cell = cell;
+            this.estate = estate;
+            query = admit.query();
+            held = Holdings.of(admit, estate.charter());
+        }
+
+        long held(String resource) {
+            return held.getOrDefault(resource, 0L);
+        }
+    }
+
+    private final World world;
+    private final Capacities capacities;
+    private final Map<String, Holder> admitted = new HashMap<>();
+    private final Set<Holder> promised = new LinkedHashSet<>();
+    private final Set<String> stopped = new HashSet<>();
+
+    Holders(World world, Capacities capacities) {
+        this.world = world;
+        this.capacities = capacities;
+        capacities.onNewQuota(name -> admitted.values().forEach(holder -> holder.held.remove(name)));
+    }
+
+    /** All that may be running now. */
+    List<Holder> running() {
+        promised.removeIf(holder -> !runs(holder));
+        return List.copyOf(promised);
+    }
+
+    /** The holder that the answer is for, if that may be running now. */
+    @Nullable
+    Holder runningOn(Answer answer) {
+        QueryRecord record = Answers.recordOf(answer);
+        Holder holder = record == null ? null : admitted.get(record.id());
+        return holder != null && runs(holder) ? holder : null;
+    }
+
+    @Override
+    public void recorded(int cell, Event event) {
+        if (event instanceof Event.Admit admit) {
+            admitted.put(admit.id(), new Holder(cell, admit, capacities.estateOf(cell)));
+        } else if (event instanceof Event.Release release
+                && release.cause() == Lease.State.COMPLETED
+                && !capacities.estateOf(cell).hasLevel(FeatureLevel.TWO)) {
+            // Until the level has risen, a ledger must free a replaced query's room at once, as the last release does.
+            stopped.add(release.id());
+        }
+    }
+
+    /** A client stops a query before it ends it, and renews only what it knows to be admitted. */
+    @Override
+    public void requested(LeaderProcess leader, Request request) {
+        if (request instanceof Request.Cancel cancel) {
+            stopped.add(cancel.id());
+        } else if (request instanceof Request.Complete complete) {
+            stopped.add(complete.id());
+            stopWhatIsReplacedBy(complete.id());
+        } else if (request instanceof Request.Renew renew) {
+            stopWhatIsReplacedBy(renew.id());
+        }
+    }
+
+    @Override
+    public void delivered(Answer answer, long sentAt) {
+        QueryRecord record = Answers.recordOf(answer);
+        Holder holder = record == null ? null : admitted.get(record.id());
+        if (record == null || record.lease() == null || holder == null) {
+            return;
+        }
+        stopWhatIsReplacedBy(record.id());
+        long until = sentAt + Scheduler.micros(record.lease().remainingS());
+        if (record.lease().state() != Lease.State.HELD) {
+            stopped.add(record.id());
+        } else if (until > holder.until) {
+            holder.askedAt = sentAt;
+            holder.until = until;
+            promised.add(holder);
+        }
+    }
+
+    private void stopWhatIsReplacedBy(String id) {
+        Holder holder = admitted.get(id);
+        if (holder != null && holder.query.replaces() != null) {
+            stopped.add(holder.query.replaces());
+            stopWhatIsReplacedBy(holder.query.replaces());
+        }
+    }
+
+    /** A jump of the monotonic clock breaks the assumption on clock rates, and may cost a holder one tick. */
+    private boolean runs(Holder holder) {
+        long lostMs = world.group(holder.cell).clockJumpsSince(holder.askedAt) * Ledger.MAX_TICK_MS;
+        return !stopped.contains(holder.query.id())
+                && world.scheduler().now() + lostMs * Scheduler.MILLISECOND < holder.until;
+    }
+}

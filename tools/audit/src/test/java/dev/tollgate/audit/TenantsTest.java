@@ -1,0 +1,105 @@
+package dev.tollgate.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Exchange;
+import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Planted faults against budgets, guarantees, replacements and {@code may_run}, each beside its sound twin. */
+class TenantsTest {
+    private final Story story = new Story();
+
+    @Test
+    void aReplacedQuerysRoomIsItsHoldersUntilThatHears() throws IOException {
+        story.admit("old@a", 10);
+        story.held(Op.SUBMIT, "old@a", 0, 10, 30);
+        story.release("old@a", Lease.State.COMPLETED);
+        story.admit("east", Fixtures.query("new@a", "a", 0).withReplaces("old@a"), "a");
+        story.reply(Op.SUBMIT, "new@a", 20, 30, 202, null);
+        story.admit("other@a", 10);
+        story.held(Op.SUBMIT, "other@a", 2000, 2010, 30);
+        assertThat(story.violations()).singleElement().asString().contains("entitled to 20000 of a");
+        story.held(Op.GET, "new@a", 1000, 1010, 30);
+        assertThat(story.violations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 0", "9, 1"})
+    void aReplacementKeepsNoMoreWithASitesFormerOwnerThanWasHeldThere(int cores, int violations) throws IOException {
+        story.admit("old@a", 8);
+        ClusterConfig moved = new Amendment(Fixtures.charter(10), List.of())
+                .assign("west", new Assignment(false, List.of("a"), List.of(), null, null));
+        story.event("east", seq -> new Event.Amend(seq, Story.ANY_TIME, moved));
+        story.release("old@a", Lease.State.COMPLETED);
+        story.admit("east", Fixtures.query("new@a", "a", cores).withReplaces("old@a"), "a");
+        assertThat(story.violations()).hasSize(violations);
+    }
+
+    @Test
+    void aBudgetCountsWhatAFencedCellSpent() throws IOException {
+        limit(new TenantLimit("default", null, null, null, null, null, null, 0.05, null, Map.of()));
+        story.lend("a>b", 2_000_000, 0);
+        story.admit("west", Fixtures.query("one@b", "a", 1), "b");
+        story.admit("west", Fixtures.query("two@b", "a", 1), "b");
+        story.event("east", seq -> new Event.Fence(seq, Story.ANY_TIME, "west"));
+        assertThat(story.violations()).isEmpty();
+        story.admit("east", Fixtures.query("three@a", "a", 0), "b");
+        assertThat(story.violations()).singleElement().asString().contains("$0.06 was admitted on usd-day:default");
+    }
+
+    @Test
+    void othersLeaveATenantItsGuaranteedCores() throws IOException {
+        limit(new TenantLimit("dashboard", null, null, null, null, null, null, null, null, Map.of("a", 4.0)));
+        story.admit("batch@a", 6);
+        story.admit("east", Fixtures.query("own@a", "a", 3).withTenant("dashboard"), "a");
+        List.of("batch@a", "own@a").forEach(id -> story.held(Op.SUBMIT, id, 0, 10, 30));
+        assertThat(story.violations()).isEmpty();
+        story.admit("more@a", 1);
+        story.held(Op.SUBMIT, "more@a", 20, 30, 30);
+        assertThat(story.violations()).singleElement().asString().contains("entitled to 7000 of shared:a");
+    }
+
+    @Test
+    void aLeaseIsNoLongerThanItsTenantsCap() throws IOException {
+        limit(new TenantLimit("default", null, null, null, null, 10.0, null, null, null, Map.of()));
+        story.admit("q@a", 1);
+        assertThat(story.violations()).singleElement().asString().contains("above its tenant's max_lease_s");
+    }
+
+    @Test
+    void aRecordThatSaysMayRunPromisesSomeTime() throws IOException {
+        story.admit("q@a", 1);
+        QueryRecord spent =
+                new QueryRecord(Fixtures.admission(Fixtures.query("q@a", "a", 1), "a"), new Lease(Lease.State.HELD, 0));
+        String line = Json.text(new Exchange(Op.GET, "q@a", null, "node", 0, 1, 200, spent));
+        story.add(Json.parseReply(line.getBytes(UTF_8), Exchange.class));
+        assertThat(story.violations()).isEmpty();
+        story.add(Json.parseReply(
+                line.replace("\"may_run\":false", "\"may_run\":true").getBytes(UTF_8), Exchange.class));
+        assertThat(story.violations()).containsExactly("1: a get of q@a said may_run, but promised no time");
+    }
+
+    private void limit(TenantLimit tenant) {
+        Topology plain = Fixtures.topology(10);
+        ClusterConfig config = ClusterConfig.found(
+                new Topology(plain.sites(), plain.links(), List.of(tenant)),
+                Fixtures.charter(10).cells());
+        story.histories.values().forEach(history -> history.set(0, new Event.Amend(1, Story.ANY_TIME, config)));
+    }
+}
