@@ -3,7 +3,6 @@ package dev.tollgate.simulation.invariants;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Message;
-import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
@@ -17,7 +16,16 @@ import java.util.Map;
 public final class LoansAgree implements Invariant {
     private record Fenced(int by, String cell) {}
 
+    /** One cell's record of one loan. */
+    private record Counter(int cell, int resource, int borrower) {}
+
     private final World world;
+
+    /** The highest that were ever committed. A cell's disks may be put back while its gossip is still on its way. */
+    private final Map<Counter, Long> lent = new HashMap<>();
+
+    private final Map<Counter, Long> returned = new HashMap<>();
+
     private final Map<Integer, Estate> estates = new HashMap<>();
     private final Map<Fenced, Long> fencedAt = new HashMap<>();
 
@@ -45,25 +53,21 @@ public final class LoansAgree implements Invariant {
             int owner = estate.cellIndex(loan.owner());
             int borrower = estate.cellIndex(loan.borrower());
             boolean isOwner = cell == owner;
-            LedgerView other = world.group(isOwner ? borrower : owner).books();
-            int index = estate.resourceIndex(loan.resource());
-            int resource = index < other.estate().resourceCount()
-                            && borrower < other.estate().cellCount()
-                    ? index
-                    : -1;
-            if (!isOwner && loan.lent() > (resource < 0 ? 0 : other.loans().lent(resource, borrower))) {
+            int resource = estate.resourceIndex(loan.resource());
+            lent.merge(new Counter(cell, resource, borrower), loan.lent(), Math::max);
+            returned.merge(new Counter(cell, resource, borrower), loan.returned(), Math::max);
+            Counter other = new Counter(isOwner ? borrower : owner, resource, borrower);
+            if (!isOwner && loan.lent() > lent.getOrDefault(other, 0L)) {
                 throw new Violation(this, "the borrower counts on more than was lent: " + loan);
             }
-            if (!isOwner
-                    && loan.lapse() != null
-                    && loan.returned() > other.loans().returned(resource, borrower)) {
+            if (!isOwner && loan.lapse() != null && loan.returned() > returned.getOrDefault(other, 0L)) {
                 throw new Violation(this, "the borrower logs more than was written off: " + loan);
             }
             if (isOwner
                     && loan.lapse() == null
                     && !world.group(borrower).isStopped()
                     && !endsAFencesWait(owner, loan)
-                    && loan.returned() > (resource < 0 ? 0 : other.loans().returned(resource, borrower))) {
+                    && loan.returned() > returned.getOrDefault(other, 0L)) {
                 throw new Violation(this, "the owner counts on more than was returned: " + loan);
             }
         }
