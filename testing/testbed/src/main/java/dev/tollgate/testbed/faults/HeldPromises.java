@@ -49,7 +49,7 @@ final class HeldPromises {
                 .withLeaseS(5);
         try (TollgateClient impatient = stage.crowd.newClient()) {
             var unused = impatient.submit(next);
-            Poll.until(
+            Poll.await(
                     Stage.EVENTUALLY,
                     () -> stage.operator.blocking().get(next.id()).waiting());
             await(stage.crowd.clientOf(next.id()).get(next.id()));

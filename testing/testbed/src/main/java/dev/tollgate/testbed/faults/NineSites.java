@@ -45,7 +45,7 @@ final class NineSites {
     /** Ends the traffic, and waits until the estate is idle. */
     static Steps idle(Stage stage) throws IOException, InterruptedException {
         stage.drain();
-        Poll.until(Stage.EVENTUALLY, () -> stage.capacity().cells().stream().allMatch(cell -> cell.live() == 0));
+        Poll.await(Stage.EVENTUALLY, () -> stage.capacity().cells().stream().allMatch(cell -> cell.live() == 0));
         stage.pass(2);
         return new Steps(stage);
     }

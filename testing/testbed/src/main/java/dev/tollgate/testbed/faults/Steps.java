@@ -109,6 +109,6 @@ final class Steps {
     /** The audit needs its history. */
     void reviveForTheAudit(Fault death, String lost) throws IOException, InterruptedException {
         death.repair();
-        Poll.until(Stage.EVENTUALLY, () -> Contention.allReleased(stage, cell(lost)));
+        Poll.await(Stage.EVENTUALLY, () -> Contention.allReleased(stage, cell(lost)));
     }
 }
