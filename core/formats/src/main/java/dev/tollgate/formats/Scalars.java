@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a number or a flag that is not in JSON's own form. Numbers are decimal, so 010 is ten, and a whole one may be
- * 300.0, as data frames write it. Jackson would take 300.5 for that too, and 1d for one second.
+ * 300.0, as data frames write it. Jackson would take 300.5 for that too, and 1d for one second. An empty text is an
+ * error, since a template's missing variable would otherwise lift a limit.
  */
 final class Scalars<T> extends StdScalarDeserializer<T> {
     private static final long serialVersionUID = 1;
@@ -60,7 +61,7 @@ final class Scalars<T> extends StdScalarDeserializer<T> {
             return (T) usual.deserialize(parser, context);
         }
         String text = parser.getText().strip();
-        if (text.isEmpty() || text.equals("null")) {
+        if (text.equals("null")) {
             return getNullValue(context);
         }
         T value = text.length() > LONGEST ? null : fromText.apply(text);

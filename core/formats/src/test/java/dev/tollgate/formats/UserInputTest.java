@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +21,8 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UserInputTest {
     private static final String QUERY = """
@@ -71,6 +75,32 @@ class UserInputTest {
         byte[] json = ("\uFEFF " + Json.text(Map.of("ops", entries)) + "\r\n").getBytes(UTF_8);
         assertThat(JsonList.split(json, "ops", 5))
                 .containsExactlyElementsOf(entries.stream().map(Json::bytes).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"max_usd", "value", "lease_s", "single_site"})
+    void aBlankIsNotAMissingValue(String field) {
+        for (String blank : List.of("", " ")) {
+            String query = QUERY.replace("\"labels\"", "\"%s\": \"%s\", \"labels\"".formatted(field, blank));
+            assertThatThrownBy(() -> Json.parse(query.getBytes(StandardCharsets.UTF_8), Query.class))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContaining(field);
+        }
+    }
+
+    @Test
+    void aYamlKeyWithNoValueIsAMissingOne(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("query.yaml"), YAML_QUERY + "max_usd:\n");
+        assertThat(Documents.read(file, Query.class).maxUsd()).isNull();
+    }
+
+    @Test
+    void twoTenantsMayNotShareTheEmptyName() {
+        String topology = """
+                {"sites": [{"name": "a", "region": "r", "servers": 1, "cores_per_server": 1}], "links": [],
+                 "tenants": [{"name": "", "max_cores": 1}, {"name": ""}]}""";
+        Topology stored = Json.parse(topology.getBytes(StandardCharsets.UTF_8), Topology.class);
+        assertThatThrownBy(() -> ClusterConfig.found(stored)).hasMessageContaining("empty name");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ final class Accounts {
     private Fences fences;
     private long dateMs;
     private Custody custody;
+    private List<GuaranteeRaise> raises;
     private Estate estate;
     private long[] reserved;
     private long[] capacityInForce;
@@ -34,6 +36,7 @@ final class Accounts {
         fences = new Fences(snapshot.fencedAtMs(), snapshot.fencedOnMs()).grownTo(estate.cellCount());
         capacityInForce = snapshot.capacityInForce().clone();
         custody = snapshot.custody();
+        raises = snapshot.raises();
         reserved = new long[estate.resourceCount()];
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }
@@ -79,7 +82,8 @@ final class Accounts {
                 liveLeases,
                 replacedLeases,
                 progress,
-                custody);
+                custody,
+                raises);
     }
 
     /** Why the claims cannot be reserved once {@code freed} is released, or null if they can. */
@@ -175,6 +179,7 @@ final class Accounts {
         }
         Estate before = estate;
         estate = new Estate(config);
+        raises = GuaranteeRaise.after(raises, before, estate);
         custody = custody.amended(before, estate, cell, clockMs);
         fences = fences.grownTo(estate.cellCount());
         reserved = Arrays.copyOf(reserved, estate.resourceCount());

@@ -132,7 +132,8 @@ public final class Ledger {
                 view.custody(),
                 spending.stored(),
                 view.fences().dateMs(),
-                replaced.stored());
+                replaced.stored(),
+                view.raises());
     }
 
     private Outcome apply(Entry entry) {

@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
+import java.util.List;
 
 /**
  * A cell's committed totals at one moment. Nothing changes them afterwards.
@@ -11,6 +12,7 @@ import dev.tollgate.model.Resource;
  * @param clockMs lease time
  * @param dateMs by the wall clock of the last batch's leader
  * @param replacedLeases how many still keep their room, since their holders may not have heard
+ * @param raises the latest first
  */
 public record LedgerView(
         Estate estate,
@@ -24,7 +26,8 @@ public record LedgerView(
         int liveLeases,
         int replacedLeases,
         LogProgress progress,
-        Custody custody) {
+        Custody custody,
+        List<GuaranteeRaise> raises) {
     /** A version that this cell never saw may have raised any capacity, and the next lowered it again. */
     public static boolean mayBeLowered(int resource, Estate before, Estate after) {
         return after.charter().version() > before.charter().version() + 1

@@ -30,11 +30,13 @@ public record Snapshot(
         Custody custody,
         List<Spending.Spent> spent,
         long[] fencedOnMs,
-        List<ReplacedLease> replaced) {
-    /** The first release stored none of the last five, and the second neither of the last two. */
+        List<ReplacedLease> replaced,
+        List<GuaranteeRaise> raises) {
+    /** The first release stored none of the last six, and the second none of the last three. */
     public Snapshot {
         fencedOnMs = requireNonNullElse(fencedOnMs, new long[0]);
         replaced = requireNonNullElse(replaced, List.of());
+        raises = requireNonNullElse(raises, List.of());
         progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
         spent = requireNonNullElseGet(spent, List::of);
         custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
@@ -84,6 +86,7 @@ public record Snapshot(
                 custody,
                 List.of(),
                 fences.dateMs(),
+                List.of(),
                 List.of());
     }
 }

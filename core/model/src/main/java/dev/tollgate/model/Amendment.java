@@ -61,6 +61,7 @@ public final class Amendment {
 
     /** Sites keep their order and their cell, and a new one joins the nearest cell that is not fenced. */
     public ClusterConfig edit(Topology edited) {
+        edited.checkBlankTenants();
         takeUp(edited);
         placeNewSites();
         listNewResources();

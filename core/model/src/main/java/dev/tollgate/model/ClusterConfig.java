@@ -32,6 +32,7 @@ public record ClusterConfig(
     }
 
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
+        topology.checkBlankTenants();
         return new ClusterConfig(1, topology, cells, Amendment.resourceNames(topology), FeatureLevel.LATEST, null);
     }
 

@@ -44,6 +44,13 @@ public record Topology(
         return new Topology(sites, links, tenants, usd);
     }
 
+    /** Earlier releases stored such topologies, so only a new one is checked. */
+    void checkBlankTenants() {
+        if (tenants.stream().filter(tenant -> tenant.name().isEmpty()).count() > 1) {
+            throw new InvalidInputException("tenants", "has two with an empty name. Give each a name of its own.");
+        }
+    }
+
     private static void checkLinks(List<Site> sites, List<Link> links) {
         Set<String> names = sites.stream().map(Site::name).collect(Collectors.toSet());
         Set<Set<String>> joined = new HashSet<>();

@@ -21,6 +21,31 @@ public interface AvailableCapacity {
         return 0;
     }
 
+    /** The part of what is free that has no price for this query: its tenant's idle guaranteed cores. */
+    default long unpriced(int resource) {
+        return 0;
+    }
+
+    /** Whether any query holds some of it. What is only set aside does not count. */
+    default boolean inUse(int resource) {
+        return used(resource) > 0;
+    }
+
+    /** The most bandwidth that a placement may take on all links together. */
+    default long kbpsLeft() {
+        return Long.MAX_VALUE;
+    }
+
+    /** The largest bill that a placement may have. */
+    default long microUsdLeft() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether a draining site takes work, as it will again in the long run. */
+    default boolean drainsAreOver() {
+        return false;
+    }
+
     /**
      * False for a site or link that has stopped answering. No placement may run at, read from, route through or send
      * its result to a site whose compute is unreachable.

@@ -5,7 +5,8 @@ import dev.tollgate.model.Query;
 /** Places one query at a time. It changes neither prices nor room, so several can work side by side. */
 public interface Planner {
     /**
-     * Plans a query whose sites the estate knows.
+     * Plans a query whose sites the estate knows. A placement exceeds what the room has left of a bandwidth quota or a
+     * budget only if no other was found.
      *
      * @param value what admitting it is worth now: its own value, capped for its tenant and raised for its wait
      */

@@ -18,12 +18,13 @@ record Charge(Levels levels, AvailableCapacity room, double rentS, double wallS,
     public double cost(int resource, double amount) {
         double rent = levels.rent(resource);
         double wall = levels.wall(resource);
-        if (rent == 0 && wall == 0) {
+        long unpriced = room.unpriced(resource);
+        if ((rent == 0 && wall == 0) || amount <= unpriced) {
             return 0;
         }
         Tuning.Curve curve = levels.curve(resource);
-        double fill = levels.fill(resource, room);
-        double share = amount / (double) room.capacity(resource);
+        double fill = Math.min(1, levels.fill(resource, room) + unpriced / (double) room.capacity(resource));
+        double share = (amount - unpriced) / (double) room.capacity(resource);
         double cost = 0;
         if (rent > 0) {
             cost += rentS * rent * Math.max(0, area(curve.rentGrowth(), fill, share) - curve.rentWhenEmpty() * share);

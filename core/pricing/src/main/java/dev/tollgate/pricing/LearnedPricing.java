@@ -7,6 +7,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Resource;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
 import dev.tollgate.placement.Planner;
@@ -196,9 +197,10 @@ public final class LearnedPricing implements Pricing, Tariff {
         return new Charge(levels, room, rentS * usualValue.get(), wallS * usualValue.get(), 1 / usdPerValue());
     }
 
+    /** Money that has been spent stays in use until its period ends, and competes with nobody. */
     private boolean isIdle(AvailableCapacity room) {
         for (int resource = 0; resource < levels.count(); resource++) {
-            if (room.used(resource) > 0) {
+            if (estate.resource(resource).kind() != Resource.Kind.QUOTA && room.inUse(resource)) {
                 return false;
             }
         }

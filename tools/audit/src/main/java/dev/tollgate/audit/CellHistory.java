@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one cell's events in order. It keeps only the live reservations, and hands on what concerns each ID. */
@@ -173,14 +174,22 @@ final class CellHistory {
         bills.add(tenant, admit);
     }
 
-    /** A plan may have been billed at the prices of the version before the one under which it commits. */
+    /** A plan may have been made under the version before, or billed at the links' earlier prices. */
     private List<String> placementFaults(Query query, Placement placement) {
         List<String> faults = PlacementRules.faults(estate(), query, placement);
-        boolean rightBefore = !faults.isEmpty()
-                && estates.size() > 1
-                && PlacementRules.faults(estates.get(estates.size() - 2), query, placement)
-                        .isEmpty();
-        return rightBefore ? List.of() : faults;
+        for (int version = estates.size() - 2; version >= 0 && !faults.isEmpty(); version--) {
+            Estate earlier = estates.get(version);
+            boolean repriced =
+                    !earlier.topology().links().equals(estate().topology().links());
+            if ((repriced || version == estates.size() - 2)
+                    && PlacementRules.faults(earlier, query, placement).isEmpty()) {
+                return List.of();
+            }
+            if (repriced) {
+                break;
+            }
+        }
+        return faults;
     }
 
     private void decided(String id, @Nullable Query query, Decision decision, Fact.@Nullable Grant grant) {
@@ -192,7 +201,12 @@ final class CellHistory {
         }
         long asked = Fact.digest(query);
         long unnamed = query != null && Holder.isNamed(query) ? Fact.digest(Holder.unnamed(query)) : asked;
-        facts.accept(new Fact.Decided(id, cell, seq, asked, unnamed, Fact.digest(decision), grant));
+        List<Long> implied = query == null || !id.startsWith(query.tenant() + ":")
+                ? List.of()
+                : Stream.of(query, Holder.unnamed(query))
+                        .map(one -> Fact.digest(one.withTenant(Query.DEFAULT_TENANT)))
+                        .toList();
+        facts.accept(new Fact.Decided(id, cell, seq, asked, unnamed, implied, Fact.digest(decision), grant));
     }
 
     private void release(Event.Release release) {

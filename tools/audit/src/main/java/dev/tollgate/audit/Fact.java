@@ -46,15 +46,21 @@ sealed interface Fact {
         }
     }
 
-    /** An admission has a grant. */
+    /**
+     * An admission has a grant.
+     *
+     * @param queryWithoutTenant both digests again, if a secured node may have taken the tenant from the ID
+     */
     record Decided(
             String id,
             String cell,
             long seq,
             long query,
             long queryWithoutHolder,
+            List<Long> queryWithoutTenant,
             long decision,
-            @Nullable Grant grant) implements Fact {}
+            @Nullable Grant grant)
+            implements Fact {}
 
     /**
      * What an admission gave its holder.

@@ -57,7 +57,8 @@ final class ReplyCheck {
     private void checkQuery(Fact.Seen seen, Fact.Decided decided) {
         boolean same = decided.query() == Fact.ABSENT
                 || decided.query() == seen.query()
-                || decided.queryWithoutHolder() == seen.query();
+                || decided.queryWithoutHolder() == seen.query()
+                || (seen.status() == 200 && decided.queryWithoutTenant().contains(seen.query()));
         if (seen.op() == Op.SUBMIT && same != (seen.status() == 200)) {
             fault(Promise.DURABILITY, seen, same ? "was refused its own decision" : "got another query's decision");
         }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,6 +88,18 @@ class RepliesTest {
         assertThat(story.violations()).isEmpty();
         story.add(new Exchange(Op.SUBMIT, "q@a", Fixtures.query("q@a", "a", 2), "node", 0, 1, 200, record));
         assertThat(story.violations()).containsExactly("2: a submit of q@a got another query's decision");
+    }
+
+    @Test
+    void aTenantMayComeFromTheIdButNoOtherMay() throws IOException {
+        Query sent = Fixtures.query("etl:q@a", "a", 1).withTenant(Query.DEFAULT_TENANT);
+        story.admit("east", sent.withTenant("etl"), "a");
+        QueryRecord record = new QueryRecord(Fixtures.admission(sent, "a"), new Lease(Lease.State.HELD, 9));
+        story.add(new Exchange(Op.SUBMIT, sent.id(), sent, "secured", 0, 1, 200, record));
+        story.add(new Exchange(Op.SUBMIT, sent.id(), sent, "open", 0, 1, 409, record));
+        assertThat(story.violations()).isEmpty();
+        story.add(new Exchange(Op.SUBMIT, sent.id(), sent.withTenant("crm"), "node", 0, 1, 200, record));
+        assertThat(story.violations()).containsExactly("2: a submit of etl:q@a got another query's decision");
     }
 
     @Test

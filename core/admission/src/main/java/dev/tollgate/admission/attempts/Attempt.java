@@ -56,8 +56,8 @@ public final class Attempt {
     }
 
     public final Query query;
-    /** The query's value, capped for its tenant. */
-    public final double value;
+    /** The query's value, capped for its tenant. The line is ordered by it, so it changes only while it is out of the line. */
+    public double value;
     /** A stamp: only a later probe proves anything for this query. */
     public final long arrivedAt;
     /** When its {@code max_wait_s} is over. */

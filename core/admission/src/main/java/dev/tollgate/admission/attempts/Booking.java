@@ -52,10 +52,14 @@ public final class Booking {
         earmarked = new boolean[claims.size()];
     }
 
-    /** Whether the ledger would count it against a quota, pool or budget that its plan did not. */
+    /** Whether the ledger would count it against a quota, pool or budget that its plan did not, or its bill may be stale. */
     public boolean missesALimitOf(Estate estate) {
         if (estate.charter().version() == plannedUnder.charter().version()) {
             return false;
+        }
+        if (!admission.placement().reserved().kbps().isEmpty()
+                && !estate.topology().links().equals(plannedUnder.topology().links())) {
+            return true;
         }
         Claims planned = claimsUnder(plannedUnder);
         return Arrays.stream(claimsUnder(estate).resources())

@@ -134,8 +134,10 @@ public final class Pipeline implements Booking.Listener {
 
     /** Step 1. Finds the cheapest placement at the present prices, and chooses the road. */
     private void plan(Attempt attempt, @Nullable Plan draft) {
+        boolean revalued = attempt.value != valueOf(attempt);
+        attempt.value = valueOf(attempt);
         Claims lent = waitingRoom.lentTo(attempt);
-        Plan plan = draft != null && (lent.size() == 0 || draft.verdict() instanceof Verdict.Place)
+        Plan plan = draft != null && !revalued && (lent.size() == 0 || draft.verdict() instanceof Verdict.Place)
                 ? draft
                 : states.without(lent, () -> planNow(attempt));
         if (!attempt.isQuote && !attempt.wasPlanned()) {
@@ -213,6 +215,15 @@ public final class Pipeline implements Booking.Listener {
     public void takeUpEstate() {
         secured.addAll(overtaken);
         overtaken.clear();
+        for (Attempt attempt : waitingRoom.attempts()) {
+            if (attempt.value != valueOf(attempt)) {
+                timeIsUp(attempt);
+            }
+        }
+    }
+
+    private double valueOf(Attempt attempt) {
+        return states.estate().rulesOf(attempt.query.tenant()).value(attempt.query);
     }
 
     /** Steps 4 and 5. A refusal is final once the query has no time left, unless this leader's load may be its cause. */

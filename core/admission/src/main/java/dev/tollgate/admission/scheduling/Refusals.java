@@ -9,6 +9,8 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.placement.AvailableCapacity;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,29 +18,66 @@ import org.jspecify.annotations.Nullable;
 final class Refusals {
     private Refusals() {}
 
-    /** The tenant's quota that the claims would exceed, if any. */
+    /** The tenant's quota that the claims would exceed, if any. One that they exceed by themselves goes first. */
     static Decision.@Nullable Rejection overQuota(Query query, Claims claims, ResourceStates states) {
+        Decision.Rejection first = null;
         for (int claim = 0; claim < claims.size(); claim++) {
             ResourceState state = states.get(claims.resources()[claim]);
             long needed = claims.amounts()[claim];
             if (state.resource().kind() == Resource.Kind.QUOTA && needed > state.free()) {
-                return needed <= state.capacity() || state.resource().isPool()
-                        ? lost(query, state, needed)
-                        : exceedsQuota(query, state, needed);
+                if (!state.resource().isPool() && leastNeed(query, state, needed) > state.capacity()) {
+                    return exceedsQuota(query, state, needed);
+                }
+                first = first == null ? lost(query, state, needed) : first;
             }
         }
-        return null;
+        return first;
     }
 
-    /** No price or wait helps a query whose cores alone exceed its tenant's quota, wherever it would run. */
+    /** A placement may take a few more millicores than the query asks for, and another need not. */
+    private static long leastNeed(Query query, ResourceState quota, long needed) {
+        return quota.resource().name().startsWith(Resource.coreQuotaName("")) ? millicores(query) : needed;
+    }
+
+    private static long millicores(Query query) {
+        return (long) Math.ceil(query.cores() * 1000 * (1 - 1e-14));
+    }
+
+    /** The query keeps to its limits on an idle estate, so it waits for what it lacks of that placement too. */
+    static Decision.Rejection detour(
+            Decision.Rejection over, Claims ideal, AvailableCapacity room, ResourceStates states) {
+        List<Decision.Blocker> blockers = new ArrayList<>();
+        for (int claim = 0; claim < ideal.size(); claim++) {
+            int index = ideal.resources()[claim];
+            Resource resource = states.get(index).resource();
+            long free = room.reachable(index) ? room.free(index) : 0;
+            if (resource.kind() != Resource.Kind.QUOTA && ideal.amounts()[claim] > free) {
+                blockers.add(new Decision.Blocker(resource.name(), ideal.amounts()[claim], free));
+            }
+        }
+        if (blockers.isEmpty() && over.retryable()) {
+            return over;
+        }
+        blockers.addAll(0, over.blockedBy());
+        String message = "The only placements that are free now would take the tenant past "
+                + over.blockedBy().get(0).resource() + ". Try later, or set max_wait_s.";
+        return new Decision.Rejection(over.id(), over.reason(), true, null, blockers, message);
+    }
+
+    /** No price or room helps a query whose cores exceed its tenant's quota, wherever it would run. */
     static Decision.Rejection blameCoreQuota(Query query, Decision.Rejection refusal, ResourceStates states) {
         TenantLimit limit = states.estate().limitOf(query.tenant());
         if (!refusal.retryable() || limit == null || limit.maxCores() == null) {
             return refusal;
         }
         ResourceState quota = states.named(Resource.coreQuotaName(limit.name()));
-        long needed = (long) (query.cores() * 1000);
-        return needed > quota.capacity() ? exceedsQuota(query, quota, needed) : refusal;
+        long needed = millicores(query);
+        if (needed > quota.capacity()) {
+            return exceedsQuota(query, quota, needed);
+        }
+        boolean movesPrices =
+                refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.CONGESTED);
+        return movesPrices && needed > quota.free() ? lost(query, quota, needed) : refusal;
     }
 
     /** The booking fell through, because of this stock. */
@@ -68,6 +107,17 @@ final class Refusals {
                 + " or ask for a higher cap.";
         return new Decision.Rejection(
                 refusal.id(), Reasons.OVER_BUDGET, refusal.retryable(), null, refusal.blockedBy(), message);
+    }
+
+    /** The planner would advise a {@code value} that counts for less. */
+    static Decision.Rejection blameValueCap(Decision.Rejection refusal, TenantLimit limit) {
+        Double needed = refusal.valueNeeded();
+        if (needed == null || limit.maxValue() == null || needed <= limit.maxValue()) {
+            return refusal;
+        }
+        String message = "It would need a value of " + needed + ", and the tenant's max_value is " + limit.maxValue()
+                + ". Try later, set max_wait_s, or ask for a higher cap.";
+        return new Decision.Rejection(refusal.id(), refusal.reason(), true, needed, refusal.blockedBy(), message);
     }
 
     static Decision.Rejection timedOut(Booking booking) {

@@ -2,33 +2,45 @@ package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.ledger.GuaranteeRaise;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.AvailableCapacity;
+import dev.tollgate.placement.flow.FreeCapacities;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The room as one tenant may use it: what is guaranteed to others counts as taken. It serves one plan. */
+/** The room as one tenant may use it: what is guaranteed to others counts as taken, and its own limits apply. It serves one plan. */
 final class SitePools implements AvailableCapacity {
     private static final long UNKNOWN = -1;
 
-    /** A site that looks this many times larger, and empty, costs nothing. */
-    private static final long VAST = 1000;
-
     private final ResourceStates states;
     private final TenantLimit tenant;
+    private final TenantLimits limits;
+    private final boolean guaranteedOnly;
     private final long[] freeBySite;
+    private final long[] overdraftBySite;
 
-    SitePools(ResourceStates states, TenantLimit tenant) {
+    SitePools(ResourceStates states, TenantLimit tenant, TenantLimits limits) {
+        this(states, tenant, limits, false);
+    }
+
+    private SitePools(ResourceStates states, TenantLimit tenant, TenantLimits limits, boolean guaranteedOnly) {
         this.states = states;
         this.tenant = tenant;
+        this.limits = limits;
+        this.guaranteedOnly = guaranteedOnly;
         freeBySite = new long[states.estate().siteCount()];
         Arrays.fill(freeBySite, UNKNOWN);
+        overdraftBySite = freeBySite.clone();
     }
 
     /** A tenant uses its own pool first, which leaves the shared one to the others. Null if it draws nothing. */
@@ -45,30 +57,35 @@ final class SitePools implements AvailableCapacity {
 
     /** Only the tenant's guaranteed cores, which have no price. Links are as they are. */
     AvailableCapacity guaranteedOnly() {
-        return new AvailableCapacity() {
-            @Override
-            public long capacity(int resource) {
-                return states.capacity(resource) * (isSite(resource) ? VAST : 1);
-            }
+        return new SitePools(states, tenant, limits, true);
+    }
 
-            @Override
-            public long used(int resource) {
-                return isSite(resource) ? 0 : states.used(resource);
-            }
+    /** Nothing runs and all is well, and the tenant has that measure of each of its limits. */
+    AvailableCapacity asBuilt(ToLongFunction<ResourceState> left) {
+        return FreeCapacities.asBuilt(states.estate(), this, limits.kbps(left), limits.microUsd(left));
+    }
 
-            @Override
-            public long free(int resource) {
-                long free = states.free(resource);
-                return isSite(resource)
-                        ? Math.min(free, ownFree(states.get(resource).resource().name()))
-                        : free;
-            }
+    @Override
+    public long kbpsLeft() {
+        return limits.kbps(ResourceState::free);
+    }
 
-            @Override
-            public boolean reachable(int resource) {
-                return states.reachable(resource);
-            }
-        };
+    @Override
+    public long microUsdLeft() {
+        return limits.microUsd(ResourceState::free);
+    }
+
+    @Override
+    public boolean inUse(int resource) {
+        return states.inUse(resource);
+    }
+
+    @Override
+    public long unpriced(int resource) {
+        return tenant.guaranteedCores().isEmpty() || !isSite(resource)
+                ? 0
+                : Math.min(
+                        free(resource), ownFree(states.get(resource).resource().name()));
     }
 
     @Override
@@ -93,9 +110,8 @@ final class SitePools implements AvailableCapacity {
             return states.free(resource);
         }
         if (freeBySite[site.from()] == UNKNOWN) {
-            freeBySite[site.from()] = states.estate().hasGuarantees(site.name())
-                    ? states.named(Guarantees.sharedPool(site.name())).free() + ownFree(site.name())
-                    : Long.MAX_VALUE;
+            freeBySite[site.from()] =
+                    guaranteedOnly ? ownFree(site.name()) : sharedFree(site.name()) + ownFree(site.name());
         }
         return Math.min(states.free(resource), freeBySite[site.from()]);
     }
@@ -113,13 +129,51 @@ final class SitePools implements AvailableCapacity {
         }
         Resource site = states.get(resource).resource();
         long own = Math.round(tenant.guaranteedCores().getOrDefault(site.name(), 0.0) * 1e3);
-        return Math.max(0, site.capacity() - pools.get(0).capacity() - own);
+        long guaranteed = site.capacity() > 0
+                ? site.capacity() - pools.get(0).resource().capacity()
+                : pools.stream().mapToLong(pool -> pool.resource().capacity()).sum();
+        return Math.max(0, guaranteed - own);
     }
 
+    private long sharedFree(String site) {
+        return states.estate().hasGuarantees(site)
+                ? Math.max(0, states.named(Guarantees.sharedPool(site)).free() - overdraft(site))
+                : Long.MAX_VALUE;
+    }
+
+    /** An overdraft comes out of the shared pool first, and then out of the guarantees that were raised last. */
     private long ownFree(String site) {
-        return tenant.guaranteedCores().containsKey(site)
-                ? states.named(Guarantees.ownPool(site, tenant.name())).free()
-                : 0;
+        if (!tenant.guaranteedCores().containsKey(site)) {
+            return 0;
+        }
+        ResourceState own = states.named(Guarantees.ownPool(site, tenant.name()));
+        long owed = overdraft(site) - states.named(Guarantees.sharedPool(site)).free();
+        Map<ResourceState, Long> idle = new HashMap<>();
+        for (Iterator<GuaranteeRaise> raises = states.ledger().raises().iterator(); owed > 0 && raises.hasNext(); ) {
+            GuaranteeRaise raise = raises.next();
+            ResourceState pool = states.named(raise.pool());
+            if (pool.resource().from() == own.resource().from()) {
+                long waiting =
+                        Math.min(Math.min(owed, raise.millicores()), idle.computeIfAbsent(pool, ResourceState::free));
+                idle.merge(pool, -waiting, Long::sum);
+                owed -= waiting;
+            }
+        }
+        return idle.getOrDefault(own, own.free());
+    }
+
+    /** What queries from before a change of guarantees hold of the site, and no pool has room for. */
+    private long overdraft(String site) {
+        ResourceState whole = states.named(site);
+        if (overdraftBySite[whole.resource().from()] == UNKNOWN) {
+            long uncovered = whole.used();
+            for (Iterator<ResourceState> pools = states.poolsOf(whole).iterator(); uncovered > 0 && pools.hasNext(); ) {
+                ResourceState pool = pools.next();
+                uncovered -= Math.min(pool.capacity(), pool.used());
+            }
+            overdraftBySite[whole.resource().from()] = Math.max(0, uncovered);
+        }
+        return overdraftBySite[whole.resource().from()];
     }
 
     private boolean isSite(int resource) {

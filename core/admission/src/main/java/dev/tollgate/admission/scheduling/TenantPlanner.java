@@ -1,6 +1,7 @@
 package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.state.GuardedPricing;
+import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.TenantClaims;
@@ -10,9 +11,11 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Plans a query within its tenant's caps, and around other tenants' guarantees. It only reads, so threads can share it. */
 final class TenantPlanner {
@@ -23,41 +26,77 @@ final class TenantPlanner {
     }
 
     Plan plan(Query query, double threshold, Planner planner) {
-        return checked(query, withinCaps(query, threshold, planner));
-    }
-
-    /** Adds what the planner does not see: quotas, and cells that do not answer. */
-    private Plan checked(Query query, Plan draft) {
-        Decision.Rejection refusal;
-        if (draft.verdict() instanceof Verdict.Refuse refuse) {
-            refusal = Refusals.blameSilentOwner(
-                    query, Refusals.blameCoreQuota(query, refuse.rejection(), states), states);
-        } else {
-            refusal = Refusals.overQuota(query, draft.claims(), states);
-        }
-        return refusal == null ? draft : Plan.refusing(refusal);
-    }
-
-    private Plan withinCaps(Query query, double threshold, Planner planner) {
         Estate estate = states.estate();
         TenantLimit tenant = estate.rulesOf(query.tenant());
         if (!tenant.allowsLease(query)) {
             return Plan.refusing(Refusals.leaseTooLong(query, tenant));
         }
         Query capped = tenant.capBill(query);
-        SitePools pools = estate.hasGuarantees() ? new SitePools(states, tenant) : null;
-        Verdict verdict = planner.plan(capped, threshold, pools == null ? states : pools);
-        if (pools != null
-                && !tenant.guaranteedCores().isEmpty()
-                && verdict instanceof Verdict.Refuse refuse
-                && refuse.rejection().reason().equals(Reasons.CONGESTED)
-                && planner.plan(capped, threshold, pools.guaranteedOnly()) instanceof Verdict.Place guaranteed) {
-            verdict = guaranteed;
+        TenantLimits limits = TenantLimits.of(tenant, states);
+        SitePools pools = estate.hasGuarantees() || !limits.isEmpty() ? new SitePools(states, tenant, limits) : null;
+        Plan plan = withClaims(query, tenant, pools, verdict(capped, threshold, planner, tenant, pools));
+        Decision.Rejection refusal = plan.verdict() instanceof Verdict.Refuse refuse
+                ? Refusals.blameSilentOwner(query, refuse.rejection(), states)
+                : Refusals.overQuota(query, plan.claims(), states);
+        if (refusal == null) {
+            return plan;
         }
+        if (plan.verdict() instanceof Verdict.Refuse && !capped.equals(query)) {
+            refusal = Refusals.blameBillCap(refusal, tenant);
+        }
+        if (pools != null && !limits.isEmpty() && (refusal.retryable() || plan.verdict() instanceof Verdict.Place)) {
+            refusal = blameLimit(capped, refusal, plan.verdict() instanceof Verdict.Place, planner, pools);
+        }
+        return Plan.refusing(Refusals.blameValueCap(Refusals.blameCoreQuota(query, refusal, states), tenant));
+    }
+
+    private Verdict verdict(
+            Query query, double threshold, Planner planner, TenantLimit tenant, @Nullable SitePools pools) {
+        Verdict verdict = planner.plan(query, threshold, pools == null ? states : pools);
+        // The solver's curves bend only near the end of a guarantee, so it may miss a placement that stays within it.
+        return pools != null
+                        && !tenant.guaranteedCores().isEmpty()
+                        && verdict instanceof Verdict.Refuse refuse
+                        && refuse.rejection().reason().equals(Reasons.CONGESTED)
+                        && planner.plan(query, threshold, pools.guaranteedOnly()) instanceof Verdict.Place guaranteed
+                ? guaranteed
+                : verdict;
+    }
+
+    /**
+     * A placement may exceed a limit only because it is a detour. So the query is judged by how it would run on an idle
+     * estate: with what is left of its limits, and failing that with the whole of them.
+     */
+    private Decision.Rejection blameLimit(
+            Query query, Decision.Rejection refusal, boolean placed, Planner planner, SitePools pools) {
+        Claims ideal = idealClaims(query, planner, pools.asBuilt(ResourceState::free));
+        Decision.Rejection over = Refusals.overQuota(query, ideal, states);
+        if (over != null && !over.retryable()) {
+            over = Refusals.overQuota(
+                    query, idealClaims(query, planner, pools.asBuilt(ResourceState::capacity)), states);
+        }
+        if (over != null) {
+            return over.retryable() && refusal.reason().equals(Reasons.UNREACHABLE) ? refusal : over;
+        }
+        return placed ? Refusals.detour(refusal, ideal, pools, states) : refusal;
+    }
+
+    /** None if no placement is found. */
+    private Claims idealClaims(Query query, Planner planner, AvailableCapacity room) {
+        TenantLimit tenant = states.estate().rulesOf(query.tenant());
+        if (!(planner.plan(query, Query.MAX_VALUE, room) instanceof Verdict.Place place)) {
+            return Claims.NONE;
+        }
+        Placement placement = place.admission().placement();
+        Claims claims = Claims.of(states.estate(), query.tenant(), placement.reserved());
+        return claims == null ? Claims.NONE : claims.plus(TenantClaims.ofBill(states.estate(), tenant, placement));
+    }
+
+    private Plan withClaims(Query query, TenantLimit tenant, @Nullable SitePools pools, Verdict verdict) {
         if (verdict instanceof Verdict.Refuse refuse) {
-            Decision.Rejection refusal = refuse.rejection();
-            return Plan.refusing(capped.equals(query) ? refusal : Refusals.blameBillCap(refusal, tenant));
+            return Plan.refusing(refuse.rejection());
         }
+        Estate estate = states.estate();
         Placement placement = ((Verdict.Place) verdict).admission().placement();
         Claims claims = Claims.of(estate, query.tenant(), placement.reserved());
         if (claims == null) {

@@ -80,9 +80,18 @@ final class Holds {
         // The second plan is at the prices that the query will meet, when all but its own room may be taken.
         if (lacksAny
                 && isWorthIt(attempt, new Forecast(start, cost))
-                && states.without(lacking, plan).size() > 0) {
+                && states.without(withTheirSites(lacking, claims), plan).size() > 0) {
             take(old != null ? old : new Hold(attempt), needs, start);
         }
+    }
+
+    /** What falls free of a pool does so of its site too. */
+    private Claims withTheirSites(Claims lacking, Claims claims) {
+        return claims.map((resource, amount) -> Math.max(
+                lacking.amountOf(resource),
+                states.poolsOf(states.get(resource)).stream()
+                        .mapToLong(pool -> lacking.amountOf(pool.index))
+                        .sum()));
     }
 
     void giveBack(Attempt attempt) {

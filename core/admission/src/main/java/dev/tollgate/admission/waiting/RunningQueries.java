@@ -5,6 +5,7 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,8 +29,11 @@ final class RunningQueries {
      */
     record Forecast(long at, double cost) {}
 
-    private static final class Tenant {
-        double work;
+    /** A tenant's queries on one resource. */
+    private record Use(String tenant, int resource) {}
+
+    private static final class Work {
+        double coreS;
         int queries;
     }
 
@@ -59,7 +63,7 @@ final class RunningQueries {
     private final ResourceStates states;
     private final Timeline time;
     private final Map<String, Running> byId = new HashMap<>();
-    private final Map<String, Tenant> tenants = new HashMap<>();
+    private final Map<Use, Work> works = new HashMap<>();
     private final Map<Integer, List<End>> endsByResource = new HashMap<>();
     private long gatheredAt = Timeline.LONG_AGO;
 
@@ -70,9 +74,7 @@ final class RunningQueries {
 
     void add(Attempt attempt, Claims claims) {
         Running query = new Running(attempt, claims, endIfStartedNow(attempt));
-        Tenant tenant = tenants.computeIfAbsent(query.tenant, name -> new Tenant());
-        tenant.work += query.work;
-        tenant.queries++;
+        count(query, 1);
         byId.put(attempt.query.id(), query);
         forgetOldEnds();
         for (int claim = 0; claim < claims.size() && !endsByResource.isEmpty(); claim++) {
@@ -89,17 +91,32 @@ final class RunningQueries {
         Running query = byId.remove(id);
         if (query != null) {
             query.ended = true;
-            tenants.computeIfPresent(query.tenant, (name, tenant) -> {
-                tenant.work -= query.work;
-                return --tenant.queries == 0 ? null : tenant;
-            });
+            count(query, -1);
         }
     }
 
-    /** The core-seconds of the query, and of its tenant's running ones. */
+    private void count(Running query, int sign) {
+        for (int resource : query.claims.resources()) {
+            Use use = new Use(query.tenant, resource);
+            Work work = works.computeIfAbsent(use, absent -> new Work());
+            work.coreS += sign * query.work;
+            work.queries += sign;
+            if (work.queries == 0) {
+                works.remove(use);
+            }
+        }
+    }
+
+    /** The core-seconds of the query, and of its tenant's running ones on the blocker of which they use most. */
     double workWith(Attempt attempt) {
-        Tenant tenant = tenants.get(attempt.query.tenant());
-        return workOf(attempt) + (tenant == null ? 0 : Math.max(0, tenant.work));
+        double running = 0;
+        if (attempt.lastSetback != null) {
+            for (Decision.Blocker blocker : attempt.lastSetback.blockedBy()) {
+                Work work = works.get(new Use(attempt.query.tenant(), states.named(blocker.resource()).index));
+                running = work == null ? running : Math.max(running, work.coreS);
+            }
+        }
+        return workOf(attempt) + running;
     }
 
     private long endIfStartedNow(Attempt attempt) {

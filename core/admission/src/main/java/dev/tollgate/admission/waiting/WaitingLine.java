@@ -35,9 +35,8 @@ final class WaitingLine {
     }
 
     /** Other routes may make up the rest, so half of what is missing is worth a plan. */
-    void add(Attempt attempt, long needed) {
+    void add(Attempt attempt, long missing) {
         long free = holds.freeFor(attempt, state);
-        long missing = needed - free;
         Alarm alarm = new Alarm(attempt, free + (missing > 1 ? missing / 2 : state.capacity() / 100 + 1));
         if (alarms.putIfAbsent(attempt, alarm) == null) {
             asleep.add(alarm);

@@ -8,12 +8,13 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Reasons;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,15 +84,11 @@ public final class WaitingRoom {
         if (attempt == lastOffered && lastOffering != null) {
             lastOffering.offeredInVain();
         }
-        List<WaitingLine> itsLines = refusal.blockedBy().stream()
-                .map(blocker -> lineOf(states.named(blocker.resource())))
-                .toList();
+        Map<WaitingLine, Long> missing = missingIn(attempt, refusal);
         if (attempt.waits++ == 0) {
             order.join(attempt);
         }
-        for (int i = 0; i < itsLines.size(); i++) {
-            itsLines.get(i).add(attempt, refusal.blockedBy().get(i).needed());
-        }
+        missing.forEach((line, amount) -> line.add(attempt, amount));
         if (refusal.reason().equals(Reasons.UNREACHABLE)) {
             cutOff.add(attempt);
         }
@@ -101,7 +98,31 @@ public final class WaitingRoom {
         // Only the last nap needs the second timer, and a cancelled timer stays in memory until it is due.
         Timeline.Timeout end =
                 napEnd < until ? Timeline.Timeout.NONE : time.exactTimeout(until, () -> onTimeUp.accept(attempt));
-        stays.put(attempt, new Stay(itsLines, nap, end));
+        stays.put(attempt, new Stay(List.copyOf(missing.keySet()), nap, end));
+    }
+
+    /**
+     * What the plan lacked of each blocker, as it saw the room: with a replaced query's, and without others' guarantees. A
+     * refusal names the obstacles of one placement, so the other full copies of the inputs count too.
+     */
+    private Map<WaitingLine, Long> missingIn(Attempt attempt, Decision.Rejection refusal) {
+        Map<WaitingLine, Long> missing = new LinkedHashMap<>();
+        for (Decision.Blocker blocker : refusal.blockedBy()) {
+            missing.put(lineOf(states.named(blocker.resource())), blocker.needed() - blocker.free());
+        }
+        if (!refusal.reason().equals(Reasons.NO_CAPACITY) && !refusal.reason().equals(Reasons.UNREACHABLE)) {
+            return missing;
+        }
+        for (Input input : attempt.query.inputs()) {
+            for (String copy : input.sites()) {
+                ResourceState site = states.named(copy);
+                long lacking = (long) (1000 * input.cores()) - holds.freeFor(attempt, site);
+                if (lacking > 0 && missing.size() < WaitingRules.MOST_LINES) {
+                    missing.putIfAbsent(lineOf(site), lacking);
+                }
+            }
+        }
+        return missing;
     }
 
     public void remove(Attempt attempt) {
@@ -186,10 +207,14 @@ public final class WaitingRoom {
     }
 
     /** The oldest first. */
+    public List<Attempt> attempts() {
+        return stays.keySet().stream()
+                .sorted(Comparator.comparingLong(attempt -> attempt.arrivedAt))
+                .toList();
+    }
+
     public List<WaitingQuery> list() {
-        List<Attempt> waiting = new ArrayList<>(stays.keySet());
-        waiting.sort(Comparator.comparingLong(attempt -> attempt.arrivedAt));
-        return waiting.stream()
+        return attempts().stream()
                 .map(attempt -> new WaitingQuery(
                         attempt.query,
                         (double) (time.now() - attempt.arrivedAt) / Timeline.SECOND,

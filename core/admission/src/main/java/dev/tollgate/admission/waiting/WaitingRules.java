@@ -29,6 +29,9 @@ final class WaitingRules {
     /** What a plan is taken to cost at least, which makes that 100 plans a second. */
     static final long LEAST_PLANNING_TIME = Timeline.MILLISECOND / 2;
 
+    /** A query stands in the lines of its blockers, and of other copies up to this many in all. */
+    static final int MOST_LINES = 32;
+
     /** A release is offered until this many plans have failed. */
     static final int VAIN_PLANS_PER_RELEASE = 4;
 

@@ -76,6 +76,22 @@ final class FlowDemand {
         return new FlowDemand(network, query, onlyJoinsMove, null);
     }
 
+    /** With the lower of the two caps on its bill. */
+    FlowDemand cappedAt(double usd) {
+        return hasBudget() && budgetParts <= usd * budgetPartsPerUsd
+                ? this
+                : new FlowDemand(network, query, onlyJoinsMove, usd);
+    }
+
+    /** As if its inputs and outputs were empty. */
+    FlowDemand coresOnly() {
+        List<Input> empty = query.inputs().stream()
+                .map(one -> new Input(
+                        one.name(), one.sites(), 0, one.cores(), 0, one.splittable(), one.group(), one.allowedSites()))
+                .toList();
+        return new FlowDemand(network, query.withInputs(empty), onlyJoinsMove, null);
+    }
+
     boolean hasBudget() {
         return budgetPartsPerUsd > 0;
     }

@@ -3,6 +3,7 @@ package dev.tollgate.placement.flow;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
+import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -49,6 +50,10 @@ final class FlowNetwork {
         states = new Site.State[sites];
         IntStream.range(0, sites).forEach(this::describe);
         ends = IntStream.range(0, budget).mapToObj(this::endsOf).toList();
+    }
+
+    boolean takesWork(int site, AvailableCapacity room) {
+        return states[site] == Site.State.ACTIVE || (states[site] == Site.State.DRAINING && room.drainsAreOver());
     }
 
     boolean isLink(int resource) {

@@ -11,6 +11,7 @@ import dev.tollgate.placement.Tariff;
 import dev.tollgate.placement.Verdict;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Places a query by its min-cost flow, and admits it if that costs at most its value above the same query on an idle
@@ -25,6 +26,7 @@ public final class FlowPlanner implements Planner {
     private final Blockers blockers;
     private final Messages messages;
     private final RefusalReasons refusals;
+    private final TenantRoom tenantRoom;
 
     public FlowPlanner(Estate estate, Tariff tariff) {
         this(estate, tariff, false);
@@ -38,6 +40,7 @@ public final class FlowPlanner implements Planner {
         tally = new FlowTotals(network);
         blockers = new Blockers(network, tally);
         messages = new Messages(network);
+        tenantRoom = new TenantRoom(network, solver, tally);
         refusals = new RefusalReasons(network, solver, tally, blockers, messages);
     }
 
@@ -60,10 +63,11 @@ public final class FlowPlanner implements Planner {
         if (best == null || !tally.of(best.parts()).fits(demand, room)) {
             return new Verdict.Refuse(refusals.explain(demand, room, outcome));
         }
+        TenantRoom.Kept kept = tenantRoom.keep(demand, best, room, present);
         Costs idle = tariff.idle(query, room);
-        return idle.equals(present)
-                ? place(demand, best, room, present, 0, value)
-                : weigh(demand, best, room, present, idle, value);
+        return idle.equals(present) || !tenantRoom.holds(kept.flow().parts(), room)
+                ? place(kept.demand(), kept.flow(), room, present, 0, value)
+                : weigh(kept.demand(), kept.flow(), room, present, idle, value);
     }
 
     private Verdict weigh(
@@ -79,7 +83,10 @@ public final class FlowPlanner implements Planner {
             ideal = best;
         }
         idleCost = Math.min(idleCost, tally.of(ideal.parts()).cost(idle));
-        if (cost - idleCost > value && tally.fits(demand, room) && tally.cost(present) < cost) {
+        if (cost - idleCost > value
+                && tally.fits(demand, room)
+                && tally.cost(present) < cost
+                && tenantRoom.holds(ideal.parts(), room)) {
             // The second search did better than the first, and the query must not pay for the difference.
             best = ideal;
             cost = tally.cost(present);
@@ -102,7 +109,11 @@ public final class FlowPlanner implements Planner {
 
     private Verdict place(
             FlowDemand demand, Flow flow, AvailableCapacity room, Costs present, double excess, double value) {
-        List<Flow.Part> parts = Slivers.without(flow, demand, room, present, tally);
+        List<Flow.Part> tidy = Slivers.without(flow, demand, room, present, tally);
+        List<Flow.Part> parts = Stream.of(WholeMillicores.of(tidy, demand, room, tally), tidy)
+                .filter(some -> tenantRoom.holds(some, room))
+                .findFirst()
+                .orElse(flow.parts());
         return new Verdict.Place(
                 new Decision.Admission(demand.query.id(), Placements.of(network, parts, tally, room), excess, value));
     }

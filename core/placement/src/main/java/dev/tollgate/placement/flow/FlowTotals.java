@@ -7,6 +7,7 @@ import java.util.List;
 
 /** What some parts take of each resource, summed afresh from their shares. */
 final class FlowTotals {
+    private final FlowNetwork network;
     private final double[] amounts;
     private final boolean[] listed;
     private final int[] resources;
@@ -14,6 +15,7 @@ final class FlowTotals {
     private double usd;
 
     FlowTotals(FlowNetwork network) {
+        this.network = network;
         amounts = new double[network.budget];
         listed = new boolean[network.budget];
         resources = new int[network.budget];
@@ -83,6 +85,26 @@ final class FlowTotals {
 
     double usd() {
         return usd;
+    }
+
+    /** The bill as budgets count it: rounded up, but for the solver's own errors. */
+    long microUsd() {
+        return (long) Math.ceil(usd * 1e6 * (1 - 1e-11));
+    }
+
+    /** The bill, lowered where only its last digits would take it past {@link #microUsd}. */
+    double billedUsd() {
+        double billed = Math.min(usd, microUsd() / 1e6);
+        return Math.ceil(billed * 1e6) > microUsd() ? Math.nextDown(billed) : billed;
+    }
+
+    /** On all links together, as a bandwidth quota counts it. */
+    long kbps() {
+        long kbps = 0;
+        for (int index = 0; index < size; index++) {
+            kbps += network.isLink(resources[index]) ? whole(resources[index]) : 0;
+        }
+        return kbps;
     }
 
     boolean fits(FlowDemand demand, AvailableCapacity room) {

@@ -1,32 +1,53 @@
 package dev.tollgate.placement.flow;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
 /** The estate as it might be, for comparison with how it is. */
-final class FreeCapacities {
+public final class FreeCapacities {
     private FreeCapacities() {}
 
     /** Nothing runs, and everything works. */
     static AvailableCapacity asBuilt(Estate estate) {
-        return new Empty(resource -> estate.resource(resource).capacity(), resource -> true);
+        return new Empty(resource -> estate.resource(resource).capacity(), resource -> true, false);
     }
 
-    /** Likewise, less what the room sets aside for other tenants. */
+    /** Likewise, with no site draining, and less what the room sets aside for other tenants. */
     static AvailableCapacity asBuilt(Estate estate, AvailableCapacity room) {
-        return new Empty(resource -> estate.resource(resource).capacity() - room.setAside(resource), resource -> true);
+        return asBuilt(estate, room, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /** Likewise, for a tenant that has so much of its limits left. */
+    public static AvailableCapacity asBuilt(Estate estate, AvailableCapacity room, long kbpsLeft, long microUsdLeft) {
+        return new Empty(
+                resource -> Math.max(0, builtCapacity(estate, resource) - room.setAside(resource)),
+                resource -> true,
+                true,
+                kbpsLeft,
+                microUsdLeft);
+    }
+
+    private static long builtCapacity(Estate estate, int index) {
+        Resource resource = estate.resource(index);
+        Site site = resource.kind() == Resource.Kind.COMPUTE ? estate.site(resource.from()) : null;
+        return site != null && site.state() == Site.State.DRAINING && estate.compute(resource.from()) == index
+                ? 1000L * site.servers() * site.coresPerServer()
+                : resource.capacity();
     }
 
     /** Nothing runs, and what can be reached is healthy. */
     static AvailableCapacity asBuiltWithinReach(Estate estate, AvailableCapacity room) {
-        return new Empty(asBuilt(estate, room)::capacity, room::reachable);
+        return new Empty(asBuilt(estate, room)::capacity, room::reachable, true);
     }
 
-    /** Nothing runs, and what is broken stays so. */
+    /** Nothing runs, what is broken stays so, and so do the guarantees of other tenants. */
     static AvailableCapacity idle(AvailableCapacity room) {
-        return new Empty(room::capacity, room::reachable);
+        return new Empty(
+                resource -> Math.max(0, room.capacity(resource) - room.setAside(resource)), room::reachable, false);
     }
 
     /** What runs goes on, and what is unreachable comes back in full health. */
@@ -34,7 +55,13 @@ final class FreeCapacities {
         return new Reconnected(estate, room);
     }
 
-    private record Empty(IntToLongFunction capacities, IntPredicate reach) implements AvailableCapacity {
+    private record Empty(
+            IntToLongFunction capacities, IntPredicate reach, boolean drainsAreOver, long kbpsLeft, long microUsdLeft)
+            implements AvailableCapacity {
+        Empty(IntToLongFunction capacities, IntPredicate reach, boolean drainsAreOver) {
+            this(capacities, reach, drainsAreOver, Long.MAX_VALUE, Long.MAX_VALUE);
+        }
+
         @Override
         public long capacity(int resource) {
             return capacities.applyAsLong(resource);

@@ -1,6 +1,5 @@
 package dev.tollgate.placement.flow;
 
-import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -32,7 +31,7 @@ final class HomePacking {
             FlowTask task = tasks[index];
             homes[index] = Arrays.stream(task.members()[0].copies())
                     .filter(site -> task.mayRunAt(site)
-                            && network.states[site] == Site.State.ACTIVE
+                            && network.takesWork(site, room)
                             && room.reachable(network.compute[site])
                             && Arrays.stream(task.members()).allMatch(member -> holds(member, site)))
                     .toArray();

@@ -29,7 +29,8 @@ final class Placements {
             (network.isLink(resource) ? kbps : millicores)
                     .add(network.estate.resource(resource).name(), amount);
         }
-        return new Placement(List.copyOf(parts), new Placement.Reserved(millicores.build(), kbps.build()), tally.usd());
+        return new Placement(
+                List.copyOf(parts), new Placement.Reserved(millicores.build(), kbps.build()), tally.billedUsd());
     }
 
     private static Placement.Part part(FlowNetwork network, Column column, double share) {

@@ -32,6 +32,14 @@ final class RefusalReasons {
         if (ideal.impossible()) {
             return forGood(demand, asBuilt, ideal);
         }
+        if (ideal.fitting() == null) {
+            // Beside very large rates, the solver cannot tell a few cores too many from its own errors.
+            FlowDemand cores = demand.coresOnly();
+            SolverOutcome relaxed = solver.solve(cores, asBuilt, Bill.UNWEIGHTED);
+            if (relaxed.impossible()) {
+                return forGood(cores, asBuilt, relaxed);
+            }
+        }
         Rejection cutOff = unreachable(demand, room, ideal);
         if (cutOff != null) {
             return cutOff;

@@ -1,6 +1,5 @@
 package dev.tollgate.placement.flow;
 
-import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
 import java.util.ArrayList;
@@ -92,7 +91,7 @@ final class ResourceCosts {
     }
 
     boolean takesWork(int site) {
-        return network.states[site] == Site.State.ACTIVE && isUp(site);
+        return network.takesWork(site, room) && isUp(site);
     }
 
     /** It changes whenever the price of a route may have. */

@@ -6,8 +6,11 @@ import org.jspecify.annotations.Nullable;
 final class SiteSearch {
     /** A choice is tried only if it might save this share of the cost. */
     private static final double WORTH_TRYING = 0.05;
-    /** How many choices in a row may fail to improve a flow that fits. */
+    /** How many choices that fit may fail in a row to improve a flow. One that overflows rules out its like. */
     private static final int PATIENCE = 2;
+
+    /** With so few whole tasks, the search goes on until no choice can be cheaper, or its steps are spent. */
+    private static final int FEW_TASKS = 8;
 
     /** Two, so that tasks can swap sites. */
     private static final int MOST_MOVES = 2;
@@ -48,7 +51,7 @@ final class SiteSearch {
             return new SolverOutcome(best, false);
         }
         Flow last = best;
-        for (int failures = 0; failures < PATIENCE && solver.converged(); ) {
+        for (int failures = 0; (failures < PATIENCE || hasFewTasks()) && solver.converged(); ) {
             if (last != null) {
                 learnFrom(last);
             }
@@ -62,11 +65,15 @@ final class SiteSearch {
             } else if (last.fits() == best.fits() ? last.cost() < best.cost() : last.fits()) {
                 best = last;
                 failures = 0;
-            } else if (best.fits()) {
+            } else if (last.fits()) {
                 failures++;
             }
         }
         return new SolverOutcome(best, impossible);
+    }
+
+    private boolean hasFewTasks() {
+        return demand.wholeTasks > 1 && demand.wholeTasks <= FEW_TASKS;
     }
 
     private void learnFrom(Flow flow) {
@@ -90,7 +97,8 @@ final class SiteSearch {
         int[] sites = cuts.mostPromising(best.sites(), 1, target, STEPS_FOR_ONE_CHOICE);
         return sites != null || demand.wholeTasks < 2
                 ? sites
-                : cuts.mostPromising(best.sites(), MOST_MOVES, target, STEPS_FOR_ONE_CHOICE);
+                : cuts.mostPromising(
+                        best.sites(), hasFewTasks() ? demand.wholeTasks : MOST_MOVES, target, STEPS_FOR_ONE_CHOICE);
     }
 
     private int @Nullable [] choiceThatMayFit(Flow best) {

@@ -122,6 +122,7 @@ final class Past {
                     empty.custody(),
                     List.of(),
                     empty.fencedOnMs(),
+                    List.of(),
                     List.of());
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }

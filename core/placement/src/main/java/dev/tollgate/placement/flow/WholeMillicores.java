@@ -1,0 +1,71 @@
+package dev.tollgate.placement.flow;
+
+import dev.tollgate.placement.AvailableCapacity;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives each part of a split input whole millicores. Each site's amount is reserved rounded up, so a query would otherwise
+ * take more of its tenant's quota than it asked for.
+ */
+final class WholeMillicores {
+    private static final double NOISE = 1e-6;
+
+    private WholeMillicores() {}
+
+    /** The parts of one input stand together. They stay as they are where no rounding fits. */
+    static List<Flow.Part> of(List<Flow.Part> flow, FlowDemand demand, AvailableCapacity room, FlowTotals tally) {
+        if (flow.size() == demand.commodities.length) {
+            return flow;
+        }
+        List<Flow.Part> parts = new ArrayList<>(flow);
+        double[] cut = new double[demand.commodities.length];
+        for (int index = 0; index < parts.size(); index++) {
+            Flow.Part part = parts.get(index);
+            double millicores = demand.commodities[part.column().input].millicores();
+            double whole = Math.floor(part.share() * millicores + NOISE);
+            if (whole >= 1 && runsAtSeveralSites(flow, part)) {
+                cut[part.column().input] += part.share() - whole / millicores;
+                parts.set(index, new Flow.Part(part.column(), whole / millicores));
+            }
+        }
+        tally.of(parts);
+        for (int input = 0; input < cut.length; input++) {
+            if (!handBack(cut[input], input, parts, demand, room, tally)) {
+                return flow;
+            }
+        }
+        return parts;
+    }
+
+    private static boolean runsAtSeveralSites(List<Flow.Part> flow, Flow.Part part) {
+        return flow.stream()
+                .anyMatch(other ->
+                        other.column().input == part.column().input && other.column().site != part.column().site);
+    }
+
+    /** Gives the share to the first of the input's parts that has room for it. */
+    private static boolean handBack(
+            double share,
+            int input,
+            List<Flow.Part> parts,
+            FlowDemand demand,
+            AvailableCapacity room,
+            FlowTotals tally) {
+        if (Math.abs(share) * demand.commodities[input].millicores() <= NOISE) {
+            return true;
+        }
+        for (int index = 0; index < parts.size(); index++) {
+            Flow.Part part = parts.get(index);
+            if (part.column().input == input) {
+                tally.add(part.column(), share);
+                if (tally.fits(demand, room)) {
+                    parts.set(index, new Flow.Part(part.column(), part.share() + share));
+                    return true;
+                }
+                tally.add(part.column(), -share);
+            }
+        }
+        return false;
+    }
+}
