@@ -6,6 +6,7 @@ import { after, before, test } from "node:test";
 import { chromium } from "playwright-core";
 import { Cluster } from "./cluster.js";
 import { faintTexts } from "./contrast.js";
+import { coveredSections } from "./covering.js";
 import { busyView } from "./wide-estate.js";
 
 const MARKUP = '<img src="x" onerror="document.title=1">';
@@ -28,7 +29,7 @@ before(async () => {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
   await cluster.start(TOPOLOGY);
-  cluster.tollgate("topology", "show", ...access("operator"), "--patience=120");
+  cluster.tollgate("topology", "show", ...access("operator"));
   page = await open();
 });
 
@@ -38,7 +39,7 @@ after(async () => {
 });
 
 function access(token) {
-  return [`--url=${cluster.url}`, "--ca=kit/authority.pem", `--token-file=kit/${token}.token`];
+  return [`--url=${cluster.url}`, "--ca=kit/authority.pem", `--token-file=kit/${token}.token`, "--patience=120"];
 }
 
 /** The test's own authority signed the nodes' certificates, so the browser does not know it. */
@@ -106,6 +107,8 @@ async function submit(id, query, timeoutS = 100) {
   const reply = await page.request.put(`${cluster.url}/v1/queries/${id}?timeout_s=${timeoutS}`, { headers, data });
   return (await reply.json()).decision;
 }
+
+const small = (at) => ({ max_wait_s: 90, compute_sites: [at], inputs: [{ sites: [at], gb: 1, cores: 2 }] });
 
 async function enter(selector, text) {
   await page.fill(selector, text);
@@ -195,7 +198,8 @@ test("a search follows a query from its wait to its end, and the list has it mea
   assert.equal(await submit("behind@b", { ...atB, max_wait_s: 600 }, 1), "pending");
   await page.check("input[value=waiting]");
   await page.click("#list [data-find='behind@b']");
-  await shows("#query", /behind@b.*Waiting/);
+  await shows("#query", /behind@b.*Waiting since .*there is no room for it\. In the way: b\./);
+  await shows("#totals section", /^Waiting1for room/);
   await end("ahead@b");
   await shows("#query", /Admitted.*held.*1 GB at b/);
   await end("behind@b");
@@ -209,12 +213,89 @@ test("markup in a tenant's name or a search stays text", async () => {
   await shows("#fullest td", `cores:${MARKUP}`);
   await page.click("#tenant-rows [data-reason=over_quota]");
   await shows("#list tr", `marked@b${MARKUP}`);
-  await shows("#tenant-rows tr", `${MARKUP}00 of 1`);
+  await shows("#tenant-rows tr", `${MARKUP}0000 cores of 1 cores`);
   await enter("#query-id", MARKUP);
   await shows("#query h2", MARKUP);
   assert.deepEqual([await count("img"), await page.title()], [0, "Tollgate"]);
   await page.fill("#query-id", "");
   await page.locator("#query").waitFor({ state: "hidden" });
+});
+
+test("a list that has the focus stays in place, and marks the queries that have ended", async () => {
+  for (const id of ["ends@b", "stays@b"]) assert.equal(await submit(id, small("b")), "admit");
+  await page.check("input[value=running]");
+  await page.click("button[type=reset]");
+  await page.focus("#list [data-find='stays@b']");
+  await end("ends@b");
+  await shows("#list tr", "ends@b ended");
+  assert.equal(await page.evaluate(() => document.activeElement.dataset.find), "stays@b");
+  assert.equal(await page.locator("#list tr", { hasText: "ended" }).count(), 1);
+  await page.focus("#query-id");
+  await page.locator("#list tr", { hasText: "ends@b" }).waitFor({ state: "detached" });
+});
+
+test("an ID or a filter that finds nothing gets plain words", async () => {
+  await enter("#query-id", "never@a");
+  await shows("#query p", /^No query has this ID/);
+  await enter("#query-id", "two words");
+  await shows("#query p", /^That ID is malformed/);
+  await enter("input[name=site]", "nowhere");
+  await shows("#list-note", /^That site /);
+  await page.click("button[type=reset]");
+  await page.fill("#query-id", "");
+});
+
+test("the tenants' limits agree with topology show", async () => {
+  const tenants = [
+    { name: "default", max_cores: 50 },
+    { name: "idle", max_cores: 7, default_max_wait_s: 2.5 },
+    { name: "etl", max_daily_usd: 20, guaranteed_cores: { b: 10 } },
+    { name: "*", max_cores: 4 },
+  ];
+  cluster.write("limited.json", { ...TOPOLOGY, tenants });
+  cluster.tollgate("topology", "apply", "limited.json", ...access("admin"), "--wait=60");
+  for (const tenant of ["default", "one", "other"])
+    assert.equal(await submit(`${tenant}@b`, { ...small("b"), tenant }), "admit");
+  const moved = { ...small("b"), tenant: "etl", inputs: [{ sites: ["a"], gb: 30, cores: 3 }] };
+  assert.equal(await submit("etl@b", moved), "admit");
+
+  const listing = cluster.tollgate("topology", "show", ...access("operator"));
+  for (const [listed, name, figures] of [
+    [/default +max_cores +50 cores +2 cores/, "default", /99.*2 cores of 50 cores/],
+    [/idle +max_cores +7 cores +0 cores/, "idle", /0 cores of 7 cores/],
+    [/idle +default_max_wait_s +2\.5/, "idle", /default_max_wait_s 2\.5/],
+    [/\* +max_cores +4 cores +4 cores/, "\\*", /4 cores of 4 cores/],
+    [/etl +max_daily_usd +\$20 +\$0\.6 /, "etl", /\$0\.60 of \$20\.00 today/],
+    [/etl +guaranteed at b +10 cores +3 cores/, "etl", /3 cores of 10 cores guaranteed at b/],
+  ]) {
+    assert.match(listing, listed);
+    await shows("#tenant-rows tr", new RegExp(`^${name}.*${figures.source}`));
+  }
+  await shows("#tenant-rows tr", /^other.*shares those of \*/);
+  assert.equal(await page.locator("#tenant-rows tr", { hasText: /^\*/ }).locator(".meter.level4").count(), 1);
+});
+
+test("nothing covers any section, at any width", async () => {
+  for (const width of [1920, 1100, 800, 390, 1440]) {
+    await page.setViewportSize({ width, height: 700 });
+    assert.deepEqual(await page.evaluate(coveredSections), [], `at ${width} pixels`);
+    await page.waitForFunction((most) => document.querySelector("#map").viewBox.baseVal.width < most, width);
+    await assertFitsTheWindow(page);
+  }
+  await page.evaluate(() => Object.assign(document.querySelector("#estate").style, { position: "fixed" }));
+  assert.ok((await page.evaluate(coveredSections)).includes("tenants"));
+  await page.evaluate(() => Object.assign(document.querySelector("#estate").style, { position: "" }));
+});
+
+test("a reload goes back to the section in the address", async () => {
+  const opened = await open({}, { extraHTTPHeaders: authorized(), viewport: { width: 1440, height: 600 } });
+  await opened.locator("#tenant-rows tr").first().waitFor();
+  await opened.click("nav [href='#tenants']");
+  await opened.evaluate(() => window.scrollTo(0, 0));
+  await opened.reload();
+  await opened.locator("#tenant-rows tr").first().waitFor();
+  await opened.waitForFunction(() => document.querySelector("#tenants").getBoundingClientRect().top < 100);
+  await opened.close();
 });
 
 test("a hundred sites can each be read", async () => {
@@ -295,15 +376,22 @@ test("lost workers are marked on the map, and an unknown figure is not a number"
   await opened.close();
 });
 
-test("a tenant's row has its use of a guarantee", async () => {
+test("a lapsed loan is not added to a current one, and a stranded quota is only a bound", async () => {
   const view = busyView(TOPOLOGY);
-  const pool = { name: "guaranteed:a:etl", capacity: 40_000, healthy: 40_000, reserved: 10_000 };
-  view.resources.push({ ...view.resources[0], ...pool });
+  const loan = { resource: "a", owner: "west", borrower: "east", amount: 8000, figures: "fresh" };
+  view.loans = [
+    loan,
+    { ...loan, owner: "north", amount: 3000, figures: "old", age_s: 140, lapsed: true },
+    { ...loan, owner: "south", amount: 5000, figures: "old", age_s: 20 },
+  ];
+  const quota = { name: "cores:idle", capacity: 7000, healthy: 7000, reserved: 3500, stranded: 3500 };
+  view.resources.push({ ...view.resources[0], ...quota });
   const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
-  day.tenants = [{ ...day.tenants[0], tenant: "etl", limit: { name: "etl", guaranteed_cores: { a: 40 } } }];
+  day.tenants = [{ ...day.tenants[0], tenant: "idle", limit: { name: "idle", max_cores: 7 } }];
   const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/capacity": view, "/v1/activity": day });
-  await opened.locator("#tenant-rows tr", { hasText: "guaranteed:a 25% of 40 cores" }).waitFor();
-  assert.doesNotMatch(await opened.textContent("#tenant-rows"), /NaN/);
+  for (const hasText of [/east8 cores0 Gbit\/s$/, /3 cores.*lapsed loan from north/, /5 cores.*south, last heard 20 s/])
+    await opened.locator("#loans tr", { hasText }).waitFor();
+  await opened.locator("#tenant-rows tr", { hasText: /^idle.*up to 3\.5 cores of 7 cores.*stranded/ }).waitFor();
   await opened.close();
 });
 
@@ -321,18 +409,29 @@ test("a draining site says so", async () => {
   await shows(".site.closed[data-name=a]", "draining");
 });
 
+test("a query whose site has died names it, in the search and in the list", async () => {
+  await cluster.kill("b-agent");
+  await enter("#query-id", "stays@b");
+  await shows("#query", /The lease is held.*Down or cut off: b\./);
+  await shows("#list tr", /stays@b.*\(down: b\)/);
+  assert.match(cluster.tollgate("status", "stays@b", ...access("operator")), /DOWN: b\./);
+});
+
 test("a dead replica and a lost cell are named, now and in the last day", async () => {
   await cluster.kill("west-replica-3");
   await shows("#problems", "west-replica-3 does not answer");
   await shows("#cells tr", /west.*2 of 3/);
   await cluster.kill("east-replica");
   await shows("#cells tr", /east.*unreachable/);
-  await shows(".site.silent[data-name=c]", /was \d+%/);
+  await shows(".site.silent[data-name=c]", /about \d+%/);
   await shows("#problems", /The cell east does not answer.*Stranded: 9\d(\.\d)? cores/);
-  await shows("#idle tr", /a9\d(\.\d)? cores/);
+  await shows("#problems", /Leases hold 95 cores.* for up to \d+ min more/);
+  await shows("#idle tr", /^a all back in \d+ min9\d(\.\d)? cores/);
   await shows("#loans tr", /east.*stranded/);
   await shows("#incidents tr", /goes on.*The cell east does not answer/);
-  await shows("#day-note", "east");
+  for (const partial of ["#day-note", "#tenants-note", "#rates"]) await shows(partial, "east");
+  await shows("#tenant-rows tr", /^default≥ /);
+  await shows("#status", "No news of 1 site.");
 });
 
 test("a search in a lost cell drops the last answer, and gives the node's message", async () => {
@@ -340,7 +439,7 @@ test("a search in a lost cell drops the last answer, and gives the node's messag
   await shows("#query", "Refused");
   await enter("#query-id", "far@c");
   assert.doesNotMatch(await page.textContent("#query"), /Refused/);
-  await shows("#query", "The cell east did not answer");
+  await shows("#query", /The cell east did not answer in time\. The page keeps asking\.$/);
 });
 
 test("a page that has lost its node says so", async () => {

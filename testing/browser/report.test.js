@@ -1,12 +1,13 @@
 // The replay report, as a file in Chromium. SCREENSHOTS=DIR keeps a picture of each page that is opened.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { execFile, execFileSync } from "node:child_process";
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { fileURLToPath, pathToFileURL } from "node:url";
+import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 const TOLLGATE = fileURLToPath(new URL("../../bin/tollgate", import.meta.url));
@@ -18,20 +19,26 @@ const folder = mkdtempSync(join(tmpdir(), "tollgate-report-"));
 const faults = [];
 let browser;
 
-/** Sixty queries, one each 2 s, of which every second one needs 40 cores at a site of 32. */
-function write(name, tenants, command, ...options) {
-  const sites = [NEAR, FAR].map((site) => ({ name: site, region: "r", servers: 4, cores_per_server: 8 }));
-  const links = [{ a: NEAR, b: FAR, gbps: 10, usd_per_gb: 0.02, rtt_ms: 10 }];
-  const lines = Array.from({ length: 60 }, (_, index) => {
-    const input = { sites: [NEAR], allowed_sites: [NEAR], gb: 1, output_gb: 0.5 };
-    const inputs = [{ ...input, cores: index % 2 && !tenants.length ? 40 : 8 }];
-    const query = { id: `q${index}`, tenant: MARKUP, duration_s: 1, result_site: FAR, inputs };
-    return JSON.stringify({ at_s: 2 * index, runs_s: 1, query });
+const SITES = [NEAR, FAR].map((site) => ({ name: site, region: "r", servers: 4, cores_per_server: 8 }));
+const LINKS = [{ a: NEAR, b: FAR, gbps: 10, usd_per_gb: 0.02, rtt_ms: 10 }];
+
+/** One query each 2 s, that runs at NEAR, and sends FAR a result for a cent. */
+const steady = (count, edit) =>
+  Array.from({ length: count }, (_, index) => {
+    const { cores = 8, runs = 1, ...more } = edit(index);
+    const inputs = [{ sites: [NEAR], allowed_sites: [NEAR], gb: 1, output_gb: 0.5, cores }];
+    const query = { id: `q${index}`, tenant: MARKUP, duration_s: runs, result_site: FAR, inputs, ...more };
+    return JSON.stringify({ at_s: 2 * index, runs_s: runs, query });
   });
-  writeFileSync(join(folder, "topology.json"), JSON.stringify({ sites, links, tenants }));
-  writeFileSync(join(folder, "trace.jsonl"), lines.join("\n"));
-  const files = ["--topology=topology.json", "--trace=trace.jsonl", `--report=${name}.html`];
-  execFileSync(TOLLGATE, [command, ...files, ...options], { cwd: folder, stdio: "pipe" });
+
+async function write(name, tenants, lines, command = "replay", ...options) {
+  const cwd = join(folder, name);
+  mkdirSync(cwd);
+  writeFileSync(join(cwd, "topology.json"), JSON.stringify({ sites: SITES, links: LINKS, tenants }));
+  writeFileSync(join(cwd, "trace.jsonl"), lines.join("\n"));
+  const files = ["--topology=topology.json", "--trace=trace.jsonl", `--report=../${name}.html`];
+  const env = { ...process.env, TOLLGATE_JAVA_OPTIONS: "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC" };
+  await promisify(execFile)(TOLLGATE, [command, ...files, ...options], { cwd, env });
 }
 
 async function open(name, options = {}) {
@@ -49,9 +56,39 @@ async function open(name, options = {}) {
 before(async () => {
   const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath });
-  write("small-site", [], "replay");
-  write("quota", [{ name: MARKUP, max_cores: 4 }], "replay");
-  write("what-if", [], "what-if", `--servers=${NEAR}=5`);
+  const halfTooLarge = steady(60, (index) => ({ cores: index % 2 ? 40 : 8 }));
+  const plain = steady(60, () => ({}));
+  await Promise.all([
+    write("small-site", [], halfTooLarge),
+    write("quota", [{ name: MARKUP, max_cores: 4 }], plain),
+    write("what-if", [], halfTooLarge, "what-if", `--servers=${NEAR}=5`),
+    write(
+      "values",
+      [],
+      steady(60, (index) => (index % 2 ? { cores: 40 } : { value: 9 })),
+    ),
+    write("budget", [{ name: MARKUP, max_cores: 500, max_daily_usd: 0.12 }], plain),
+    write(
+      "guarantee",
+      [{ name: "idle", guaranteed_cores: { [NEAR]: 24 } }],
+      steady(60, () => ({ runs: 3 })),
+    ),
+    write(
+      "tiny-site",
+      [],
+      steady(300, () => ({ cores: 32, runs: 400 })),
+    ),
+    write(
+      "short-overload",
+      [],
+      steady(60, () => ({ cores: 32, runs: 3 })),
+    ),
+    write(
+      "long-overload",
+      [],
+      steady(400, () => ({ cores: 32, runs: 3 })),
+    ),
+  ]);
 });
 
 after(async () => {
@@ -63,9 +100,9 @@ test("names the site that is too small, and the change that cures it", async () 
   const page = await open("small-site");
   assert.match(await page.innerText("#enlarge"), new RegExp(`site ${NEAR}\\s+30\\s+32 cores.*40 cores`, "s"));
   assert.match(await page.innerText("#headline"), /^With Tollgate, 50% of queries are refused/);
-  assert.match(await page.innerText("#reasons"), /100%: It is too large even for an idle estate/);
-  assert.match(await page.innerText("#changes li"), /from 4 to 5 servers\.\s+Refusals fall from 50% to 0%/);
-  assert.match(await page.innerText("#answer"), /\$6,590\s+for transfers a month/);
+  assert.match(await page.innerText("#reasons"), /100%: It cannot be placed even on an idle estate/);
+  assert.match(await page.innerText("#changes li"), /from 4 to 5 servers\.\s+Refusals go from 50% to 0%/);
+  assert.match(await page.innerText("#answer"), /\$0\.30\s+for transfers over the trace/);
   assert.equal(await page.locator("#trade-off circle").count(), 7);
   assert.deepEqual(await page.locator("#terms dt").allInnerTexts(), [
     "tollgate",
@@ -78,16 +115,57 @@ test("names the site that is too small, and the change that cures it", async () 
 
 test("names the quota that causes every refusal, as text", async () => {
   const page = await open("quota");
-  assert.ok((await page.innerText("#enlarge")).includes(`quota cores:${MARKUP}`));
-  assert.ok((await page.innerText("#changes li")).includes(`${MARKUP} from 4 to 8 cores`));
+  assert.ok((await page.innerText("#enlarge")).includes(`quota of cores of ${MARKUP}`));
+  assert.ok((await page.innerText("#changes li")).includes(`${MARKUP} from 4 to 8`));
   assert.equal(await page.locator("img").count(), 0);
+});
+
+test("says nothing of a month from two minutes", async () => {
+  const page = await open("small-site");
+  assert.doesNotMatch((await page.innerText("main")).replace("what a month costs", ""), /month/);
+});
+
+test("tells a share of the queries from a share of their value", async () => {
+  const page = await open("values");
+  assert.match(await page.innerText("#headline"), /50% of queries/);
+  assert.match(await page.innerText("#answer"), /50%\s+of queries refused\s+10%\s+of the value refused/);
+  assert.match(await page.innerText("#changes li"), /from 50% to 0% of queries, and from 10% to 0% of the value/);
+});
+
+test("names a spent budget, in dollars, and raises only that", async () => {
+  const page = await open("budget");
+  assert.match(await page.innerText("#reasons li b"), /^100%: Its tenant's budget/);
+  assert.match(await page.innerText("#enlarge"), /daily budget of .*\s+48\s+\$0\.12/);
+  assert.match(await page.innerText("#changes li"), /^Raise the max_daily_usd .* from 0\.12 to /);
+});
+
+test("blames idle guaranteed cores, not the site", async () => {
+  const page = await open("guarantee");
+  assert.match(await page.innerText("#reasons li b"), /^100%: The cores that it needed stood idle/);
+  assert.match(await page.innerText("#changes li"), /idle from 24 to 0\.\s+Refusals go from 50% to 0%/);
+  assert.doesNotMatch(await page.innerText("#changes"), /Enlarge/);
+});
+
+test("sizes a far too small site by what it refused", async () => {
+  const page = await open("tiny-site");
+  // Two hundred queries of four servers each run at once, and a quarter more is headroom.
+  assert.match(await page.innerText("#changes li"), /from 4 to 100\d servers\.\s+Refusals go from 99.3% to 0%/);
+});
+
+test("credits a wait with no more than it gains in lasting traffic, and gives its delay", async () => {
+  const short = await (await open("short-overload")).innerText("#changes");
+  assert.doesNotMatch(short, /max_wait_s/);
+  assert.match(short, /too short to show whether waiting would help/);
+  // The site can run two queries in three, however they wait.
+  const long = await (await open("long-overload")).innerText("#changes");
+  assert.match(long, /max_wait_s\)\.\s+Refusals go from 50% to 33(\.\d)?% .* wait over 2 s, for [\d.]+ s on average/);
 });
 
 test("sets an edited estate beside today's", async () => {
   const page = await open("what-if");
   assert.match(
     await page.innerText("#headline"),
-    /^Edited, 0% of queries are refused, against 50% today, for \$6,590 more/,
+    /^Edited, 0% of queries are refused, against 50% today, for \$0\.30 more over the trace/,
   );
   assert.match(await page.innerText("#enlarge"), /no query is refused/);
 });

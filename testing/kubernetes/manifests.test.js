@@ -6,47 +6,203 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { StatefulSet } from "kubernetes-models/apps/v1";
+import { PodDisruptionBudget } from "kubernetes-models/policy/v1";
 import { Secret, Service } from "kubernetes-models/v1";
-import { parseAllDocuments } from "yaml";
 
 const HOME = fileURLToPath(new URL("../..", import.meta.url));
-const KINDS = { Secret, Service, StatefulSet };
+const KINDS = { PodDisruptionBudget, Secret, Service, StatefulSet };
+const SITES = { fra: "eu", ams: "eu", lon: "eu", iad: "US_East", ord: "US_East" };
+const FOLDERS = [
+  { name: "lake", site: "fra", path: "/data/lake/" },
+  { name: "hr", site: "fra", path: "/data/lake/hr", tenants: ["crm"] },
+  { name: "Lake_2", site: "fra", path: "/data/lake2" },
+  { name: "lake", site: "iad", path: "/mnt/é" },
+];
 const work = mkdtempSync(join(tmpdir(), "tollgate-kubernetes"));
 after(() => rmSync(work, { recursive: true }));
 
-function render(name, hostsEach) {
-  const hosts = (site) => Array.from({ length: hostsEach }, (_, index) => `${site}-${index + 1}.tollgate.svc`);
-  writeFileSync(join(work, "hosts.json"), JSON.stringify({ sites: { fra: hosts("fra"), ams: hosts("ams") }, reroutes: false }));
+function render(kit, hostsEach, hostName = (site, index) => `${site}-${index}.tollgate.svc`) {
+  const names = Object.keys(SITES);
+  const file = (name, value) => {
+    writeFileSync(join(work, name), JSON.stringify(value));
+    return name;
+  };
+  const topology = {
+    sites: names.map((name) => ({ name, region: SITES[name], servers: 1, cores_per_server: 8 })),
+    links: names.slice(1).map((b) => ({ a: names[0], b, gbps: 1, usd_per_gb: 0, rtt_ms: 10 })),
+  };
+  const hosts = names.map((site) => [site, Array.from({ length: hostsEach }, (_, index) => hostName(site, index))]);
   const run = (command, ...words) => execFileSync(join(HOME, command), words, { cwd: work, stdio: "pipe" }).toString();
   run(
     "bin/tollgate",
     "configure",
-    "--topology",
-    `${HOME}/examples/topology.yaml`,
-    "--hosts",
-    "hosts.json",
-    "--out",
-    name,
+    `--topology=${file("topology.json", topology)}`,
+    `--hosts=${file("hosts.json", { sites: Object.fromEntries(hosts) })}`,
+    `--expose=${file("expose.json", { folders: FOLDERS })}`,
+    "--workers=1",
+    `--out=${kit}`,
   );
-  return parseAllDocuments(run("deploy/kubernetes/render", name, "tollgate:1"))
-    .map((document) => document.toJS())
-    .filter(Boolean);
+  return JSON.parse(run("deploy/kubernetes/render", kit, "tollgate:1")).items;
 }
 
-const manifests = render("kit", 5);
+const selects = (selector, node) => Object.entries(selector).every(([key, value]) => node.labels[key] === value);
+const ofKind = (manifests, kind) => manifests.filter((manifest) => manifest.kind === kind);
+const within = (folder, path) => `${path}/`.startsWith(`${folder}/`);
 
-test("every node's manifests fit the schema, and hold no founding ticket", () => {
-  for (const manifest of manifests) new KINDS[manifest.kind](manifest).validate();
-  assert.equal(manifests.length, 3 * 7);
-  assert.doesNotMatch(JSON.stringify(manifests), /\$\{|\.found/);
-});
+/** Each pod, with the configuration that its command names. */
+function nodesOf(manifests) {
+  return ofKind(manifests, "StatefulSet").map((set) => {
+    const pod = set.spec.template.spec;
+    const [container] = pod.containers;
+    const secretName = pod.volumes.find((volume) => volume.secret).secret.secretName;
+    const files = ofKind(manifests, "Secret").find((secret) => secret.metadata.name === secretName).data;
+    const config = JSON.parse(Buffer.from(files[container.command.at(-1).split("/").at(-1)], "base64"));
+    return { set, pod, container, files, config, labels: set.spec.template.metadata.labels };
+  });
+}
 
-test("the schema catches a planted fault", () => {
-  const broken = structuredClone(manifests.find((manifest) => manifest.kind === "StatefulSet"));
-  broken.spec.template.spec.containers[0].readinessProbe.httpGet.port = [7400];
-  assert.throws(() => new StatefulSet(broken).validate(), /port/);
-});
+/** Those that stand in for one another: a cell's replicas, or a site's agents. */
+function groupsOf(manifests, role, key) {
+  const nodes = nodesOf(manifests).filter((node) => node.config.role === role);
+  const names = new Set(nodes.map((node) => node.config[key]));
+  assert.ok(names.size > 1);
+  return [...names].map((name) => nodes.filter((node) => node.config[key] === name));
+}
 
-test("nodes that share a host are refused", () => {
+function volumeAt(node, path) {
+  const mount = node.container.volumeMounts.find((candidate) => within(candidate.mountPath, path));
+  assert.ok(mount, `${node.config.name} has no volume for ${path}`);
+  return [...node.pod.volumes, ...node.set.spec.volumeClaimTemplates].find(
+    (volume) => (volume.name ?? volume.metadata.name) === mount.name,
+  );
+}
+
+const first = (manifests, role) => nodesOf(manifests).find((node) => node.config.role === role);
+
+/** Each promise, and a fault that it must catch. */
+const PROMISES = {
+  "the manifests fit the schema, and their names are valid": {
+    check(manifests) {
+      for (const manifest of manifests) {
+        new KINDS[manifest.kind](manifest).validate();
+        assert.match(manifest.metadata.name, /^[a-z][a-z0-9-]*[a-z0-9]$/);
+      }
+    },
+    plant: (manifests) => Object.assign(first(manifests, "agent").container.readinessProbe.httpGet, { port: [7400] }),
+  },
+  "a Secret has its node's keys, and no founding ticket": {
+    check(manifests) {
+      for (const { config, files } of nodesOf(manifests)) {
+        assert.deepEqual(Object.keys(files).sort(), [`${config.name}.json`, ...Object.values(config.security)].sort());
+      }
+    },
+    plant: (manifests) => Object.assign(first(manifests, "replica").files, { "eu-replica-1.found": "" }),
+  },
+  "every peer's address leads to that peer's pod, ready or not": {
+    check(manifests) {
+      const nodes = nodesOf(manifests);
+      for (const peer of nodes.flatMap((node) => node.config.peers)) {
+        const service = ofKind(manifests, "Service").find(({ metadata }) =>
+          (peer.bulk ?? peer.mesh).startsWith(`${metadata.name}.${metadata.namespace}.svc:`),
+        );
+        const reached = nodes.filter((node) => selects(service.spec.selector, node));
+        assert.deepEqual(
+          reached.map((node) => node.config.name),
+          [peer.name],
+        );
+        assert.ok(service.spec.publishNotReadyAddresses && service.spec.clusterIP === "None");
+      }
+    },
+    plant: (manifests) => delete ofKind(manifests, "Service")[0].spec.publishNotReadyAddresses,
+  },
+  "a relay's folders are on read-only claims": {
+    check(manifests) {
+      const claims = nodesOf(manifests).flatMap((node) =>
+        (node.config.relay?.folders ?? []).map((folder) => volumeAt(node, folder.path).persistentVolumeClaim),
+      );
+      assert.equal(claims.length, FOLDERS.length);
+      assert.ok(claims.every((claim) => claim.readOnly));
+      assert.equal(new Set(claims.map((claim) => claim.claimName)).size, FOLDERS.length - 1, "hr lies in lake");
+    },
+    plant: (manifests) => first(manifests, "relay").container.volumeMounts.pop(),
+  },
+  "a replica's data outlasts its pod, and no other node holds a disk": {
+    check(manifests) {
+      for (const node of nodesOf(manifests)) {
+        const claims = node.config.data_dir ? [volumeAt(node, node.config.data_dir)] : [];
+        assert.deepEqual(node.set.spec.volumeClaimTemplates, claims);
+      }
+    },
+    plant: (manifests) => first(manifests, "replica").pod.volumes.push({ name: "data", emptyDir: {} }),
+  },
+  "a drain takes one replica of a cell, or one agent of a site, at a time": {
+    check(manifests) {
+      const nodes = nodesOf(manifests);
+      for (const group of [...groupsOf(manifests, "replica", "cell"), ...groupsOf(manifests, "agent", "site")]) {
+        const budgets = ofKind(manifests, "PodDisruptionBudget").filter(({ spec }) =>
+          selects(spec.selector.matchLabels, group[0]),
+        );
+        assert.equal(budgets.length, 1, "Kubernetes evicts no pod that has two budgets");
+        assert.deepEqual(
+          nodes.filter((node) => selects(budgets[0].spec.selector.matchLabels, node)),
+          group,
+        );
+        assert.equal(budgets[0].spec.minAvailable, group.length - 1);
+      }
+    },
+    plant: (manifests) =>
+      delete ofKind(manifests, "PodDisruptionBudget")[0].spec.selector.matchLabels["tollgate.dev/cell"],
+  },
+  "each node runs at its site, and no machine has two replicas of a cell": {
+    check(manifests) {
+      for (const node of nodesOf(manifests))
+        assert.deepEqual(node.pod.nodeSelector, { "tollgate.dev/site": node.config.site });
+      for (const cell of groupsOf(manifests, "replica", "cell")) {
+        for (const replica of cell) {
+          const [term] = replica.pod.affinity.podAntiAffinity.requiredDuringSchedulingIgnoredDuringExecution;
+          assert.equal(term.topologyKey, "kubernetes.io/hostname");
+          assert.deepEqual(
+            nodesOf(manifests).filter((node) => selects(term.labelSelector.matchLabels, node)),
+            cell,
+          );
+        }
+      }
+    },
+    plant: (manifests) =>
+      Object.assign(
+        first(manifests, "replica").pod.affinity.podAntiAffinity.requiredDuringSchedulingIgnoredDuringExecution[0]
+          .labelSelector.matchLabels,
+        { "tollgate.dev/site": "fra" },
+      ),
+  },
+  "a node that waits for its cell is not restarted, by a probe or by new manifests": {
+    check(manifests) {
+      for (const { container, config, set } of nodesOf(manifests)) {
+        const get = (path) => ({ scheme: "HTTPS", path, port: Number(config.listen.http.split(":")[1]) });
+        assert.deepEqual(container.startupProbe.httpGet, get("/live"));
+        assert.deepEqual(container.livenessProbe.httpGet, get("/live"));
+        assert.deepEqual(container.readinessProbe.httpGet, get("/health"));
+        assert.equal(set.spec.updateStrategy.type, "OnDelete");
+      }
+    },
+    plant: (manifests) =>
+      Object.assign(first(manifests, "replica").container.livenessProbe.httpGet, { path: "/health" }),
+  },
+};
+
+const manifests = render("kit", 8);
+
+for (const [promise, { check, plant }] of Object.entries(PROMISES)) {
+  test(promise, () => {
+    check(manifests);
+    const broken = structuredClone(manifests);
+    plant(broken);
+    assert.throws(() => check(broken));
+  });
+}
+
+test("hosts that Kubernetes cannot serve are refused", () => {
   assert.throws(() => render("crowded", 1), /share the hosts/);
+  assert.throws(() => render("machines", 8, (site, index) => `${site}${index}.example.com`), /no Service's name/);
+  assert.throws(() => render("spread", 8, (site, index) => `node-${index}.${site}.svc`), /namespaces/);
 });

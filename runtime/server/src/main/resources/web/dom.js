@@ -39,7 +39,7 @@ function update(present, next) {
   render(present, [...next.childNodes]);
 }
 
-/** A heading that ends in `>` aligns its column to the right. On a phone, the rows of a `wide` table become cards. */
+/** A heading that ends in `>` aligns its column to the right. In a narrow window, the rows of a `wide` table become cards. */
 export function table(headings, rows, { empty = "None.", wide = false } = {}) {
   if (rows.length === 0) return html("p", { class: "hint" }, empty);
   const label = (column) => headings[column].replace(/>$/, "");

@@ -1,10 +1,12 @@
-import { get, poll } from "./api.js";
+import { get, hasToken, poll } from "./api.js";
 import { action, byId, html, render, table } from "./dom.js";
+import { isDown } from "./map.js";
 import { clock, dollars, number } from "./units.js";
 
 const PERIOD_MS = 3000;
 const PAGE_ROWS = 20;
 const FIELDS = ["tenant", "site", "reason"];
+const GONE = { running: "ended", waiting: "no longer waits" };
 const TIME_HEADINGS = { running: "admitted", waiting: "since", refused: "refused" };
 
 const form = byId("filters");
@@ -13,9 +15,8 @@ let span = {};
 let shown = { filter: chosen(), rows: [], next: null, pages: 0 };
 
 // A list that is being read further down, or worked through by keyboard, must not shift.
-const refresh = poll(() => (shown.pages > 1 || byId("list").matches(":focus-within") ? null : load(null)), PERIOD_MS, {
-  backOff: 10,
-});
+const isHeld = () => shown.pages > 1 || (shown.pages === 1 && byId("list").matches(":focus-within"));
+const refresh = poll(() => (isHeld() ? recheck() : load(null)), PERIOD_MS, { backOff: 10 });
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -58,9 +59,8 @@ function start() {
 async function load(cursor) {
   const own = shown;
   const pages = own.pages;
-  const parameters = new URLSearchParams({ ...own.filter, limit: PAGE_ROWS, ...(cursor ? { cursor } : {}) });
-  const page = await get(`v1/queries?${parameters}`).catch((failure) => ({ failure }));
-  if (own !== shown || own.pages !== pages) return;
+  const page = await ask({ ...own.filter, limit: PAGE_ROWS, ...(cursor ? { cursor } : {}) });
+  if (own !== shown || own.pages !== pages || (!cursor && isHeld())) return;
   if (page.failure) {
     shown = { ...own, rows: [], next: null, pages: 0 };
     draw(page.failure.message, true);
@@ -70,39 +70,73 @@ async function load(cursor) {
     rows: [...(cursor ? own.rows : []), ...page.queries],
     next: page.next,
     pages: cursor ? pages + 1 : 1,
+    missing: [...new Set([...(cursor ? own.missing : []), ...page.missing_cells])],
+    loadedAt: cursor ? own.loadedAt : Date.now(),
   });
-  const { from, to } = own.filter;
+  drawWithNotes();
+}
+
+function ask(parameters) {
+  return get(`v1/queries?${new URLSearchParams(parameters)}`).catch((failure) => ({ failure }));
+}
+
+/** Marks the rows of a held list that have left their state. The oldest come first, so the rest are on one long page. */
+async function recheck() {
+  const own = shown;
+  const { filter, rows } = own;
+  if (filter.state in GONE) {
+    const limit = rows.length + PAGE_ROWS;
+    const page = await ask({ ...filter, limit });
+    if (own !== shown || own.rows !== rows) return;
+    const sure = page.missing_cells?.length === 0 && (!page.next || page.queries.length === limit);
+    const present = new Map(page.queries?.map((row) => [row.id, row]));
+    own.rows = rows.map((row) => present.get(row.id) ?? { ...row, gone: sure ? GONE[filter.state] : "no news" });
+  }
+  drawWithNotes();
+}
+
+function drawWithNotes() {
+  const { filter, missing, pages, loadedAt } = shown;
+  const { from, to } = filter;
+  const cure = pages > 1 ? "Press Filter" : "Leave the list";
   const notes = [
     from ? `From ${clock(from)} ${to ? `to ${clock(to)}` : "on"}.` : "",
-    page.missing_cells.length > 0 ? `Left out, since no answer came: ${page.missing_cells.join(", ")}.` : "",
-    own.pages > 1 ? `As of ${clock(Date.now())}. Press Filter to follow the list again.` : "",
+    missing.length > 0 ? `Left out, since no answer came: ${missing.join(", ")}.` : "",
+    isHeld() ? `Nothing is added since ${clock(loadedAt)}. ${cure} to follow it again.` : `As of ${clock(loadedAt)}.`,
   ];
-  draw(notes.join(" ").trim(), page.missing_cells.length > 0);
+  draw(notes.join(" ").trim(), missing.length > 0);
 }
 
 function draw(note, troubled = false) {
   const { filter, rows, next, pages } = shown;
   const running = filter.state === "running";
-  const row = ({ id, tenant, time, cores, sites, usd, reason, blocked_by: blockers }) => [
-    action({ find: id }, id),
+  const row = ({ id, tenant, time, cores, sites, usd, reason, blocked_by: blockers, gone }) => [
+    [action({ find: id }, id), gone ? [" ", html("b", { class: "warning" }, gone)] : []],
     tenant,
     time ? clock(time) : "?",
     number(cores),
-    few(sites),
+    [few(sites), running && !gone ? downAmong(sites) : []],
     ...(running ? [dollars(usd)] : [reason ?? "", few(blockers)]),
   ];
   const headings = ["ID", "tenant", TIME_HEADINGS[filter.state], "cores>"];
   headings.push(...(running ? ["works at", "bill>"] : ["data at", "reason", "in the way"]));
-  const empty = pages === 0 ? "" : next ? "None so far." : `No query is ${filter.state} that fits the filter.`;
+  const whose = hasToken() ? ", among those that this token may see" : "";
+  const when = filter.state === "refused" ? "was refused in the last day" : `is ${filter.state}`;
+  const empty = pages === 0 ? "" : next ? "None so far." : `No query that fits the filter ${when}${whose}.`;
   render(byId("list-note"), html("span", { class: troubled ? "warning" : "hint" }, note));
   render(
     byId("list"),
     table(headings, rows.map(row), {
-      empty: filter.state === "refused" ? empty.replace(" is ", " was ") : empty,
+      empty,
       wide: true,
     }),
   );
   byId("more").hidden = !next;
+}
+
+function downAmong(sites) {
+  const down = sites.filter(isDown);
+  return down.length > 0 ? html("span", { class: "warning" }, ` (down: ${down.join(", ")})`) : [];
 }
 
 const few = (names) =>

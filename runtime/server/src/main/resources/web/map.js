@@ -67,6 +67,12 @@ export function showResources(all) {
   else arrange();
 }
 
+/** Whether a site is known to be unreachable, or to have no workers left. */
+export function isDown(name) {
+  const site = resources.get(name);
+  return site?.figures === "fresh" && (!site.reachable || (site.healthy === 0 && site.capacity > 0));
+}
+
 /** Dims all that the placement does not use. Null shows the whole estate again. */
 export function showPlacement(next) {
   placement = next;
@@ -141,9 +147,9 @@ function draw() {
 }
 
 function describe(resource) {
-  const { name, reserved, capacity, price, owner, figures } = resource;
+  const { name, reserved, healthy, price, owner, figures } = resource;
   if (figures === "unknown") return `${name}: unknown, since its cell ${owner} does not answer`;
-  const figure = `${name}: ${amount(name, reserved)} of ${amount(name, capacity)}, ${fillText(resource)} full`;
+  const figure = `${name}: ${amount(name, reserved)} of ${amount(name, healthy)}, ${fillText(resource)} full`;
   return [figure, caveat(resource), `price ${number(price)}`, `cell ${owner}`].filter(Boolean).join(", ");
 }
 
@@ -200,7 +206,8 @@ function drawSite(site, classes, reading) {
     closed,
     weakened: site.healthy < site.capacity,
   };
-  const note = closed ? state : site.figures === "old" ? `was ${reading}` : caveat(site) || reading;
+  const wrong = caveat({ ...site, stranded: 0 });
+  const note = closed ? state : site.figures === "old" ? `about ${reading}` : wrong || reading;
   const first = y - height / 2 + LINE / 2 + 4;
   return svg(
     "g",

@@ -1,12 +1,22 @@
 import { get, poll } from "./api.js";
 import { byId, hint, html, render, table } from "./dom.js";
 import { showPlacement } from "./map.js";
-import { amount, dollars, duration, number, percent } from "./units.js";
+import { amount, clock, dollars, duration, number, percent } from "./units.js";
 
-const PERIOD_MS = 1000;
 /** Short, so that the node says which cell is silent before the page gives up on the node. */
 const CELL_TIMEOUT_S = 2;
+const MOST_PAGES_SEARCHED = 10;
+const PERIOD_MS = 1000;
 const PASTED_EDGES = /^[\s"'`‘’“”\p{Cf}]+|[\s"'`‘’“”\p{Cf}]+$/gu;
+const UNKNOWN_ID =
+  "No query has this ID, whether decided or waiting. Check that it is whole, with its @SITE if it has one.";
+const WAITS_BECAUSE = {
+  no_capacity: "there is no room for it",
+  congested: "the room is dearer for now than it is worth",
+  unreachable: "something that it needs does not answer",
+  over_quota: "its tenant's quota is full",
+  over_budget: "its tenant's budget is used up",
+};
 
 /** The query that is being followed. `asked` is what its client sent, once that is known. */
 let followed = null;
@@ -43,10 +53,22 @@ async function look() {
   const record = await get(`${path}?timeout_s=${CELL_TIMEOUT_S}`).catch((failure) => ({ failure }));
   const decided = record.decision === "admit" || record.decision === "reject";
   if (decided) own.asked ??= await get(`${path}/query?timeout_s=${CELL_TIMEOUT_S}`).catch(() => null);
+  if (record.decision === "pending") record.inLine = await placeInLine(own.id);
   if (own !== followed) return;
   own.settled = decided && record.lease?.state !== "held";
   show(own.id, explain(record, own.asked));
   showPlacement(record.placement ?? null);
+}
+
+/** Its row in the list of waiting queries, which has the reason. */
+async function placeInLine(id) {
+  const parameters = new URLSearchParams({ state: "waiting", limit: 1000 });
+  for (let pages = 0; pages < MOST_PAGES_SEARCHED; pages++) {
+    const page = await get(`v1/queries?${parameters}`).catch(() => null);
+    const row = page?.queries.find((one) => one.id === id);
+    if (row || !page?.next) return row;
+    parameters.set("cursor", page.next);
+  }
 }
 
 function show(id, content) {
@@ -55,14 +77,25 @@ function show(id, content) {
 }
 
 function explain(record, asked) {
-  if (record.failure) return html("p", { class: "warning" }, record.failure.message);
-  if (record.decision === "pending") return html("p", {}, html("b", {}, "Waiting"), " for a decision.");
+  const { failure } = record;
+  if (failure) return html("p", { class: "warning" }, failure.status === 404 ? UNKNOWN_ID : failure.message);
+  if (record.decision === "pending") return explainWait(record.inLine);
   const summary = asked
     ? `Tenant ${asked.tenant}, value ${number(asked.value)}, planned for ${duration(asked.duration_s)}.`
     : "";
   return [
     record.decision === "admit" ? explainAdmission(record, asked) : explainRefusal(record),
     html("p", { class: "hint" }, summary),
+  ];
+}
+
+function explainWait(row) {
+  if (!row?.reason) return html("p", {}, html("b", {}, "Not decided yet."));
+  const { tenant, time, cores, reason, blocked_by: blockers } = row;
+  const inTheWay = blockers.length > 0 ? ` In the way: ${blockers.join(", ")}.` : "";
+  return [
+    html("p", {}, html("b", {}, "Waiting"), ` since ${clock(time)}: ${WAITS_BECAUSE[reason] ?? reason}.${inTheWay}`),
+    html("p", { class: "hint" }, `Tenant ${tenant}, ${number(cores)} cores.`),
   ];
 }
 
@@ -74,10 +107,11 @@ function inputName(asked, index) {
 
 function explainAdmission({ placement, lease }, asked) {
   const path = (route) => (route.length === 1 ? "stays" : route.join(" → "));
-  const state =
-    lease.state === "held"
+  const held =
+    lease.remaining_s > 0
       ? `The lease is held for ${duration(lease.remaining_s)} more.`
-      : `It has ended: ${lease.state}.`;
+      : "The lease has no time left, and ends unless it is renewed.";
+  const state = lease.state === "held" ? held : `It has ended: ${lease.state}.`;
   const parts = placement.parts.map((part) => [
     inputName(asked, part.input),
     percent(part.share),
@@ -92,6 +126,9 @@ function explainAdmission({ placement, lease }, asked) {
       html("b", { class: "admitted" }, "Admitted"),
       `, with a transfer bill of ${dollars(placement.usd)}. ${state}`,
     ),
+    lease.down?.length > 0
+      ? html("p", { class: "warning" }, `Down or cut off: ${lease.down.join(", ")}. Its client must move it, or wait.`)
+      : [],
     table(["input", "share>", "runs at", "data", "output"], parts),
   ];
 }

@@ -1,6 +1,6 @@
 import { action, byId, hint, html, render } from "./dom.js";
 import { lastMinute } from "./rates.js";
-import { clock, count, duration, finePercent, sum } from "./units.js";
+import { clock, count, duration, finePercent, sum, without } from "./units.js";
 
 let cells = [];
 let day = null;
@@ -22,8 +22,7 @@ function tile(label, figure, note, troubled = false) {
 
 function draw() {
   const silent = cells.filter((cell) => !cell.reachable && !cell.fenced).map((cell) => cell.name);
-  const without = (names) => (names.length > 0 ? `, without ${names.join(", ")}` : "");
-  const total = (field) => (silent.length === cells.length ? "?" : count(sum(cells.map((cell) => cell[field]))));
+  const total = (field) => (!cells.some((cell) => cell.reachable) ? "?" : count(sum(cells.map((cell) => cell[field]))));
   const share = (refused, admitted) => (refused + admitted > 0 ? finePercent(refused / (refused + admitted)) : "–");
   const minute = lastMinute();
   const [refused, admitted] = [day?.refused, day?.admitted].map((slots) => sum(slots ?? []));
@@ -31,11 +30,11 @@ function draw() {
   render(
     byId("totals"),
     tile(action({ list: "running" }, "Running"), total("live"), `now${without(silent)}`),
-    tile(action({ list: "waiting" }, "Waiting"), total("waiting"), `now${without(silent)}`),
+    tile(action({ list: "waiting" }, "Waiting"), total("waiting"), `for room, now${without(silent)}`),
     tile(
       action({ list: "refused" }, "Refused lately"),
       share(minute.rejected, minute.admitted),
-      `${count(minute.rejected)} of ${count(minute.rejected + minute.admitted)} in ${duration(minute.seconds)}${without(silent)}`,
+      `${count(minute.rejected)} of ${count(minute.rejected + minute.admitted)} in ${duration(minute.seconds)}${without(minute.missing)}`,
     ),
     tile(
       html("a", { href: "#tenants" }, "Refused in the last day"),

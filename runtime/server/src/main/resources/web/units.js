@@ -10,7 +10,9 @@ export function number(value) {
   return value >= 1e7 ? COMPACT.format(value) : value >= 1000 ? count(value) : THREE_DIGITS.format(value);
 }
 
-export const dollars = (usd) => (usd >= 100 ? `$${count(usd)}` : `$${usd.toFixed(2)}`);
+const CENTS = new Intl.NumberFormat("en", { style: "currency", currency: "USD" });
+
+export const dollars = (usd) => (usd > 0 && usd < 0.01 ? "< $0.01" : CENTS.format(usd));
 
 export const percent = (share) => `${Math.round(100 * share)}%`;
 
@@ -30,6 +32,9 @@ export function clock(time) {
   return today ? CLOCK.format(date) : `${WEEKDAY.format(date)}, ${CLOCK.format(date)}`;
 }
 
+/** Says which cells a figure leaves out. */
+export const without = (cells) => (cells.length > 0 ? `, without ${cells.join(", ")}` : "");
+
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 
 export const isLink = (name) => name.includes(">") && !isQuota(name);
@@ -38,7 +43,7 @@ export const isQuota = (name) => name.includes(":");
 
 /** Turns millicores, kbit/s or millionths of a dollar into cores, Gbit/s or dollars. */
 export const amount = (name, value) => {
-  if (/^usd-(day|month):/.test(name)) return `$${number(value / 1e6)}`;
+  if (/^usd-(day|month):/.test(name)) return dollars(value / 1e6);
   return isLink(name) || name.startsWith("bandwidth:")
     ? `${number(value / 1e6)} Gbit/s`
     : `${number(value / 1e3)} cores`;
@@ -50,10 +55,11 @@ export const fillOf = ({ reserved, healthy }) => (healthy > 0 ? reserved / healt
 export const fillText = (resource) => (resource.figures === "unknown" ? "?" : percent(fillOf(resource)));
 
 /** What must be said beside a resource's figures, in a word or two. It is empty if they are fresh, and all is well. */
-export function caveat({ figures, age_s: age, reachable, healthy, capacity }) {
+export function caveat({ figures, age_s: age, reachable, healthy, capacity, name, stranded }) {
   if (figures === "unknown") return "unknown";
-  if (figures === "old") return `${duration(age)} ago`;
+  if (figures === "old") return `partly as of ${duration(age)} ago`;
   if (capacity === 0) return "closed";
   if (!reachable) return "unreachable";
-  return healthy < capacity ? `${percent(healthy / capacity)} healthy` : "";
+  if (healthy < capacity) return `${percent(healthy / capacity)} healthy`;
+  return stranded > 0 ? `${amount(name, stranded)} of it stranded` : "";
 }

@@ -51,6 +51,8 @@ public record ActivityView(
     /**
      * A {@link Problem}, and when it was.
      *
+     * @param message the latest, since stranded room shrinks
+     * @param beganAs the first message, if that was another
      * @param end null while it lasts
      * @param seenBy the cells whose leaders recorded it
      */
@@ -58,7 +60,17 @@ public record ActivityView(
             String kind,
             String subject,
             String message,
+            @Nullable String beganAs,
             Instant start,
             @Nullable Instant end,
-            List<String> seenBy) {}
+            List<String> seenBy) {
+        public Incident saying(String latest) {
+            String first = beganAs == null ? message : beganAs;
+            return new Incident(kind, subject, latest, first.equals(latest) ? null : first, start, end, seenBy);
+        }
+
+        public Incident endingAt(@Nullable Instant time, List<String> cells) {
+            return new Incident(kind, subject, message, beganAs, start, time, cells);
+        }
+    }
 }

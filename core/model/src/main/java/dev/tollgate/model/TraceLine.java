@@ -1,18 +1,61 @@
 package dev.tollgate.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import org.jspecify.annotations.Nullable;
 
-/** A query that arrives at {@code atS} and, if admitted, completes {@code runsS} later. */
-public record TraceLine(double atS, double runsS, Query query) {
+/**
+ * A query that arrives at {@code atS} and, if admitted, completes {@code runsS} later.
+ *
+ * @param time the date and time of its arrival, if that is known
+ */
+public record TraceLine(
+        double atS,
+        double runsS,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant time,
+        Query query) {
+    private static final double MAX_S = 1e10;
+
     public TraceLine {
-        Require.between("at_s", atS, 0, 1e10);
-        Require.between("runs_s", runsS, 0, 1e10);
+        Require.between("at_s", atS, 0, MAX_S);
+        Require.between("runs_s", runsS, 0, MAX_S);
+        if (time != null && Math.abs(time.getEpochSecond()) > MAX_S) {
+            throw new InvalidInputException("time", "is " + time + ". Give a year from 1700 to 2200.");
+        }
+    }
+
+    public TraceLine(double atS, double runsS, Query query) {
+        this(atS, runsS, null, query);
     }
 
     @JsonCreator
-    static TraceLine checked(@Nullable Double atS, @Nullable Double runsS, @Nullable Query query) {
+    static TraceLine checked(
+            @Nullable Double atS, @Nullable Double runsS, @Nullable String time, @Nullable Query query) {
         return new TraceLine(
-                Require.present("at_s", atS), Require.present("runs_s", runsS), Require.present("query", query));
+                Require.present("at_s", atS),
+                Require.present("runs_s", runsS),
+                time == null ? null : parse(time),
+                Require.present("query", query));
+    }
+
+    private static Instant parse(String time) {
+        try {
+            return OffsetDateTime.parse(time.replace(' ', 'T')).toInstant();
+        } catch (DateTimeParseException fault) {
+            throw new InvalidInputException(
+                    "time", "is '" + time + "'. Give a date, a time and a zone, as in 2026-03-17T09:00:00Z.");
+        }
+    }
+
+    /** The Unix time at which {@code atS} was 0. Without a {@code time}, that is a midnight. */
+    public double originS() {
+        return time == null ? 0 : time.toEpochMilli() / 1e3 - atS;
+    }
+
+    public TraceLine withQuery(Query other) {
+        return new TraceLine(atS, runsS, time, other);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Loss;
@@ -58,6 +60,35 @@ class ReplayLossTest {
         assertThat(replay(trace, PLAIN.withCells(1).withLosses(losses, false)).reasons())
                 .isEqualTo(Map.of("unanswered", 1L));
         assertThat(replay(trace, PLAIN.withCells(1).withLosses(losses, true)).admitted())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aLossEndsThoughNoQueryComesAfterIt() {
+        TraceLine patient = line(20, 1, "waits@na0", "eu1");
+        List<TraceLine> trace = List.of(
+                line(0, 1, "first@na0", "na1"),
+                patient.withQuery(patient.query().withMaxWaitS(600)));
+        assertThat(replay(trace, PLAIN.withLosses(List.of(Loss.parse("eu1@10+60", true)), false))
+                        .admitted())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aLossBeginsThoughNoQueryComesAfterIt() {
+        ReplayOptions options = PLAIN.withLosses(List.of(Loss.parse("eu1@100+60", true)), false);
+        assertThat(replay(List.of(line(0, 1000, "runs@na0", "eu1")), options).interrupted())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aClientWaitsAsLongAsItsTenantsDefault() {
+        Topology plain = ThreeContinents.TOPOLOGY;
+        TenantLimit patient = new TenantLimit("*", null, null, null, 600.0, null, null, null, null, Map.of());
+        Topology topology = new Topology(plain.sites(), plain.links(), List.of(patient), null);
+        List<TraceLine> trace = List.of(line(20, 1, "waits@na0", "eu1"), line(300, 1, "last@na0", "na1"));
+        ReplayOptions options = PLAIN.withLosses(List.of(Loss.parse("eu1@10+120", true)), false);
+        assertThat(Replay.run(topology, trace, options, ReplayObserver.NONE).admitted())
                 .isEqualTo(2);
     }
 

@@ -4,7 +4,6 @@ import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.ActivityView;
-import dev.tollgate.model.TenantLimit;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -55,21 +53,24 @@ final class ActivityCommand extends ClientCommand {
                                     / 1e3),
                     incident.message(),
                     String.join(", ", incident.seenBy()));
+            if (incident.beganAs() != null) {
+                table.row("", "at first", incident.beganAs(), "");
+            }
         }
         return table.lines();
     }
 
+    /** What counts against a limit is for {@code topology show} to say: a new one counts only later admissions. */
     private static List<String> tenants(List<ActivityView.TenantUse> tenants) {
         TextTable table = new TextTable(
                 "TENANT", "RUNNING>", "CORES NOW>", "BUSIEST 5 MIN>", "GBIT/S NOW>", "ADMITTED>", "BILL>", "REFUSED");
         for (ActivityView.TenantUse use : tenants) {
-            TenantLimit limit = use.limit();
             table.row(
                     use.tenant(),
                     "%,d".formatted(use.running()),
-                    against(use.millicores() / 1e3, limit == null ? null : limit.maxCores()),
+                    Wording.number(use.millicores() / 1e3),
                     Wording.number(LongStream.of(use.meanMillicores()).max().orElse(0) / 1e3),
-                    against(use.kbps() / 1e6, limit == null ? null : limit.maxGbps()),
+                    Wording.number(use.kbps() / 1e6),
                     "%,d".formatted(use.admitted()),
                     "$" + Wording.number(use.usd()),
                     use.refused().entrySet().stream()
@@ -77,9 +78,5 @@ final class ActivityCommand extends ClientCommand {
                             .collect(Collectors.joining(", ")));
         }
         return table.lines();
-    }
-
-    private static String against(double held, @Nullable Double most) {
-        return Wording.number(held) + (most == null ? "" : " of " + Wording.number(most));
     }
 }

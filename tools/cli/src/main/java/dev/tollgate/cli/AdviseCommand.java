@@ -152,9 +152,17 @@ final class AdviseCommand extends ClientCommand {
                                 queries,
                                 total(advice, Advice.Effect::firstFillGb),
                                 total(advice, Advice.Effect::firstFillUsd))));
-        TextTable outcomes = new TextTable("", "refused>", "work admitted>", "bill a month>", "of it, upkeep>");
-        row(outcomes, "today", advice.today());
-        row(outcomes, "predicted", advice.predicted());
+        boolean monthly = advice.spanS() >= Advice.WHOLE_DAY_S;
+        double months = monthly ? 1 : advice.spanS() / (30 * 86_400);
+        TextTable outcomes = new TextTable(
+                "",
+                "queries refused>",
+                "value refused>",
+                "work admitted>",
+                monthly ? "bill a month>" : "bill for " + Wording.duration(advice.spanS()) + ">",
+                "of it, upkeep>");
+        row(outcomes, "today", advice.today(), months);
+        row(outcomes, "predicted", advice.predicted(), months);
         lines.addAll(outcomes.lines());
         TextTable best = new TextTable("table", "site", "days>", "fed by", "share of gain>", "upkeep a month>");
         advice.copies().stream()
@@ -179,13 +187,14 @@ final class AdviseCommand extends ClientCommand {
         return lines;
     }
 
-    private static void row(TextTable table, String name, Advice.Outcome outcome) {
+    private static void row(TextTable table, String name, Advice.Outcome outcome, double months) {
         table.row(
                 name,
+                number(outcome.refusedQueriesPercent()) + "%",
                 number(outcome.refusedPercent()) + "%",
                 number(outcome.workPercent()) + "%",
-                "$" + number(outcome.usdPerMonth()),
-                "$" + number(outcome.upkeepUsdPerMonth()));
+                "$" + number(months * outcome.usdPerMonth()),
+                "$" + number(months * outcome.upkeepUsdPerMonth()));
     }
 
     private static String total(Advice advice, ToDoubleFunction<Advice.Effect> figure) {

@@ -29,8 +29,11 @@ final class Occupancy {
         return view.cells().get(resource.owner()).reachable();
     }
 
+    /** A silent cell may use any part of its loan. */
     String reservedText(Resource resource) {
-        return known(resource) ? Wording.amount(resource.name(), reserved(resource)) : "?";
+        ResourceView seen = byName.get(resource.name());
+        String bound = seen != null && seen.stranded() > 0 ? "up to " : "";
+        return known(resource) ? bound + Wording.amount(resource.name(), reserved(resource)) : "?";
     }
 
     /** Whether no cell holds more than the capacity, or can come to: the owner has taken it up, and its loans are back. */
@@ -45,7 +48,7 @@ final class Occupancy {
     /** A fenced cell's resources are left out: they are lost, and will never be reported again. */
     List<String> unsettled(Estate estate) {
         return IntStream.range(0, estate.resourceCount())
-                .filter(estate::isOpen)
+                .filter(index -> estate.isOpen(index) && !estate.isLifted(index))
                 .mapToObj(estate::resource)
                 .filter(resource -> !view.cells().get(resource.owner()).fenced() && !settled(resource))
                 .map(resource -> resource.name() + ": " + remainder(resource))

@@ -5,6 +5,7 @@ import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.ResourceView;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Problem;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
@@ -21,9 +22,6 @@ import picocli.CommandLine.Parameters;
         description = "Shows what is wrong, the cells and the fullest sites and links, or the state of some queries.")
 final class StatusCommand extends ClientCommand {
     private static final int FULLEST = 12;
-
-    /** A limit that was removed stays a resource, with this capacity. */
-    private static final long LIFTED_QUOTA = 1L << 55;
 
     @Parameters(paramLabel = "ID", description = "Queries to show, in place of the cluster.")
     List<String> ids = new ArrayList<>();
@@ -75,12 +73,15 @@ final class StatusCommand extends ClientCommand {
                     cell.reachable() ? "%,d".formatted(cell.live()) : "?",
                     cell.reachable() ? "%,d".formatted(cell.waiting()) : "?");
         }
-        long up = view.cells().stream().filter(CapacityView.CellView::reachable).count();
-        List<String> lines = new ArrayList<>(List.of(up + " of " + view.cells().size() + " cells answer."));
+        long up = view.cells().stream()
+                .filter(cell -> cell.reachable() && !cell.fenced())
+                .count();
+        long standing = view.cells().stream().filter(cell -> !cell.fenced()).count();
+        List<String> lines = new ArrayList<>(List.of(up + " of " + standing + " cells answer."));
         lines.addAll(problems(view.problems()));
         lines.addAll(cells.lines());
         List<ResourceView> limited = view.resources().stream()
-                .filter(one -> one.capacity() < LIFTED_QUOTA)
+                .filter(one -> one.capacity() < Estate.UNLIMITED)
                 .toList();
         lines.addAll(resources(limited));
         if (!all && limited.size() > FULLEST) {
@@ -110,7 +111,7 @@ final class StatusCommand extends ClientCommand {
         resources.stream()
                 .sorted(Comparator.comparing(StatusCommand::isClosed)
                         .thenComparing(one -> one.reachable() && one.healthy() >= one.capacity())
-                        .thenComparingDouble(one -> -(double) one.reserved() / Math.max(1, one.capacity())))
+                        .thenComparingDouble(one -> -(double) one.reserved() / Math.max(1, one.healthy())))
                 .limit(all ? Long.MAX_VALUE : FULLEST)
                 .forEach(one -> table.row(
                         one.name(),

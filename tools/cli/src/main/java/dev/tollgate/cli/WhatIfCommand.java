@@ -13,7 +13,10 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Require;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
@@ -43,9 +46,13 @@ final class WhatIfCommand implements Callable<Integer> {
     private static final Pattern COPY = Pattern.compile("(.+)=([^=:]+):(\\d{1,6})");
 
     /** The upkeep is that of the catalog's copies. */
-    record Side(ReplaySummary summary, double upkeepUsdPerDay) {}
+    record Side(ReplaySummary summary, double upkeepUsdPerDay, long admittedAfterEnd) {}
 
-    record Result(Side asItIs, Side edited, double spanS) {}
+    record Result(
+            Side asItIs,
+            Side edited,
+            double spanS,
+            @Nullable Double tracesPerMonth) {}
 
     @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The estate as it is.")
     Path topology = Path.of("");
@@ -104,16 +111,22 @@ final class WhatIfCommand implements Callable<Integer> {
         ReportScenario before = ReportScenario.of(
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
-        ReportScenario after = edit(before);
-        if (after.equals(before)) {
+        if (Stream.of(edited, editedCatalog, maxWaitS).allMatch(Objects::isNull)
+                && Stream.of(servers, gbps, maxCores, maxGbps).allMatch(Map::isEmpty)
+                && copies.isEmpty()) {
             throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
         }
-        Map<String, ReportScenario> both = new LinkedHashMap<>(Map.of("edited", after));
-        both.put(AS_IT_IS, before);
-        Comparison comparison = new Comparison(Replay.read(trace, Estate.of(before.topology())), Progress::say);
-        List<Recording.Run> runs = comparison.record(both, ReplayObserver.NONE);
+        List<TraceLine> lines = Replay.read(trace, Estate.of(before.topology()));
+        Comparison comparison = new Comparison(lines, Progress::say);
+        ReportScenario after = edit(before, lines);
+        if (after.equals(before)) {
+            Progress.say("The edits give what the estate has already.");
+        }
+        Map<String, ReportScenario> scenarios = new LinkedHashMap<>(Map.of("edited", after));
+        scenarios.put(AS_IT_IS, before);
+        List<Recording.Run> runs = comparison.record(scenarios, ReplayObserver.NONE);
         Result result = new Result(
-                side(runs.get(1)), side(runs.get(0)), comparison.periods().spanS());
+                side(runs.get(1)), side(runs.get(0)), comparison.periods().spanS(), comparison.tracesPerMonth(runs));
         (json ? List.of(Json.text(result)) : describe(result)).forEach(System.out::println);
         if (report != null) {
             String title = String.valueOf(trace.getFileName());
@@ -125,10 +138,10 @@ final class WhatIfCommand implements Callable<Integer> {
         return 0;
     }
 
-    private ReportScenario edit(ReportScenario before) throws IOException {
+    private ReportScenario edit(ReportScenario before, List<TraceLine> lines) throws IOException {
         ReportScenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
         after = editedCatalog == null ? after : withCatalog(after, editedCatalog);
-        after = maxWaitS == null ? after : after.withMaxWaitS(maxWaitS);
+        after = maxWaitS == null ? after : after.withMaxWaitS(Require.between("--max-wait-s", maxWaitS, 0, 86_400));
         for (var site : servers.entrySet()) {
             after = after.withServers(site.getKey(), site.getValue());
         }
@@ -137,10 +150,11 @@ final class WhatIfCommand implements Callable<Integer> {
             after = after.withGbps(ends.group(1), ends.group(2), link.getValue());
         }
         for (var tenant : maxCores.entrySet()) {
-            after = after.withMaxCores(tenant.getKey(), tenant.getValue());
+            after = after.withLimit(
+                    known("--max-cores", tenant.getKey(), after, lines), "max_cores", tenant.getValue());
         }
         for (var tenant : maxGbps.entrySet()) {
-            after = after.withMaxGbps(tenant.getKey(), tenant.getValue());
+            after = after.withLimit(known("--max-gbps", tenant.getKey(), after, lines), "max_gbps", tenant.getValue());
         }
         for (String text : copies) {
             Matcher copy = match("--copy", text, COPY, "hive.sales.orders=lon:7");
@@ -148,14 +162,25 @@ final class WhatIfCommand implements Callable<Integer> {
             if (tables == null) {
                 throw new InvalidInputException("--copy", "needs --catalog, which says where the table is.");
             }
-            after = after.withCatalog(Copying.withCopy(
-                    tables,
-                    Estate.of(after.topology()),
-                    copy.group(1),
-                    copy.group(2),
-                    Integer.parseInt(copy.group(3))));
+            int days = Integer.parseInt(copy.group(3));
+            after = after.withCatalog(
+                    Copying.withCopy(tables, Estate.of(after.topology()), copy.group(1), copy.group(2), days));
+            Progress.say("The copy %s can serve %,d reads. One that gives no days needs all the table's days."
+                    .formatted(Terminal.safe(text), Copying.readsServed(lines, tables, copy.group(1), days)));
         }
         return after;
+    }
+
+    /** A misspelt name would seem to show that the quota does not matter. */
+    private static String known(String option, String tenant, ReportScenario scenario, List<TraceLine> lines) {
+        if (!tenant.equals(TenantLimit.OTHERS)
+                && scenario.topology().tenants().stream()
+                        .noneMatch(limit -> limit.name().equals(tenant))
+                && lines.stream().noneMatch(line -> line.query().tenant().equals(tenant))) {
+            throw new InvalidInputException(
+                    option, "names '" + tenant + "', who is no tenant of the topology or the trace.");
+        }
+        return tenant;
     }
 
     private static ReportScenario withCatalog(ReportScenario scenario, Path file) throws IOException {
@@ -173,12 +198,16 @@ final class WhatIfCommand implements Callable<Integer> {
     }
 
     private static Side side(Recording.Run run) {
-        return new Side(run.summary(), run.upkeepUsdPerDay());
+        return new Side(run.summary(), run.upkeepUsdPerDay(), run.admittedAfterEnd());
+    }
+
+    private static double billOf(Side side, Result result) {
+        return side.summary().usd() + result.spanS() / 86_400 * side.upkeepUsdPerDay();
     }
 
     private static List<String> describe(Result result) {
         TextTable table = new TextTable("", AS_IT_IS + ">", "edited>", "change>");
-        double days = result.spanS() / 86_400;
+        row(table, result, "refused, % of queries", side -> side.summary().refusedQueriesPercent());
         row(table, result, "refused, % of value", side -> side.summary().refusedPercent());
         Stream.of(result.asItIs(), result.edited())
                 .flatMap(side -> side.summary().reasons().keySet().stream())
@@ -189,12 +218,25 @@ final class WhatIfCommand implements Callable<Integer> {
                         "  queries, " + reason,
                         side -> side.summary().reasons().getOrDefault(reason, 0L)));
         row(table, result, "work admitted, %", side -> side.summary().workPercent());
-        row(table, result, "bill for the trace, $", side -> side.summary().usd() + days * side.upkeepUsdPerDay());
-        if (result.spanS() >= 60) {
-            row(table, result, "bill a month, $", side -> 30 * (side.summary().usd() / days + side.upkeepUsdPerDay()));
+        row(table, result, "bill for the trace, $", side -> billOf(side, result));
+        Double perMonth = result.tracesPerMonth();
+        if (perMonth != null) {
+            row(
+                    table,
+                    result,
+                    "bill a month, $",
+                    side -> perMonth * side.summary().usd() + 30 * side.upkeepUsdPerDay());
         }
+        row(table, result, "queries delayed over 2 s", side -> side.summary().delayed());
+        row(table, result, "  their mean wait, s", side -> side.summary().meanDelayS());
         row(table, result, "p99 wait, s", side -> side.summary().p99WaitS());
-        return table.lines();
+        if (result.asItIs().admittedAfterEnd() + result.edited().admittedAfterEnd() == 0) {
+            return table.lines();
+        }
+        row(table, result, "admitted after the last arrival", Side::admittedAfterEnd);
+        List<String> lines = new ArrayList<>(table.lines());
+        lines.add("Those got in only once the traffic had stopped. If it went on, as many more might be refused.");
+        return lines;
     }
 
     private static void row(TextTable table, Result result, String name, ToDoubleFunction<Side> figure) {

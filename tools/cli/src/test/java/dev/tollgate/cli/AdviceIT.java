@@ -58,7 +58,24 @@ class AdviceIT {
             assertThat(TraceReader.readAll(folder.resolve("later.jsonl")))
                     .hasSize(QUERIES)
                     .allMatch(line -> line.query().inputs().get(0).sites().contains("c"));
+
+            Instant beforeResize = Instant.now();
+            submit("id: small@a");
+            submit("id: large@a, replaces: small@a");
+            Launch.onCluster(folder, "history", "--from=" + beforeResize, "--out=resized.jsonl")
+                    .expect(0);
+            assertThat(TraceReader.readAll(folder.resolve("resized.jsonl")))
+                    .extracting(line -> line.query().id())
+                    .containsExactly("small@a");
         }
+    }
+
+    private void submit(String fields) throws Exception {
+        Files.writeString(
+                folder.resolve("query.yaml"),
+                "{" + fields
+                        + ", duration_s: 60, lease_s: 600, max_wait_s: 60, inputs: [{sites: [a], gb: 0, cores: 1}]}");
+        Launch.onCluster(folder, "submit", "query.yaml").expect(0);
     }
 
     private int rejected(String catalog) throws Exception {

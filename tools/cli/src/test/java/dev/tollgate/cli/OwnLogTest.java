@@ -1,7 +1,9 @@
 package dev.tollgate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.formats.TraceReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +46,27 @@ class OwnLogTest {
         assertThat(run("import", log, "--catalog", CATALOG, "--out", trace, "--skip-bad-rows"))
                 .isZero();
         assertThat(Files.readAllLines(trace)).hasSize(6);
+    }
+
+    @Test
+    void aUserIsFoundHoweverItsAccentsAreStored() throws IOException {
+        String text = Files.readString(EXAMPLES.resolve("queries.csv")).replace("tenant", "user");
+        Path log = Files.writeString(folder.resolve("log.csv"), text);
+        Path teams = Files.writeString(folder.resolve("teams.csv"), "user,team\nZoe\u0308's team,research\n");
+        Path trace = folder.resolve("trace.jsonl");
+        assertThat(run("import", log, "--catalog", CATALOG, "--teams", teams, "--out", trace))
+                .isZero();
+        assertThat(Files.readString(trace)).contains("\"tenant\":\"research\"");
+    }
+
+    @Test
+    void aTracesTimeMayHaveASpaceAndAnOffsetButMustHaveAZone() throws IOException {
+        String line = "{\"at_s\": 60, \"runs_s\": 1, \"time\": \"1970-01-02 01:01:00%s\", \"query\": {\"id\": \"q\","
+                + " \"duration_s\": 1, \"inputs\": [{\"sites\": [\"fra\"], \"gb\": 1, \"cores\": 1}]}}";
+        Path trace = Files.writeString(folder.resolve("trace.jsonl"), line.formatted("+01:00"));
+        assertThat(TraceReader.readAll(trace).get(0).originS()).isEqualTo(86_400);
+        Files.writeString(trace, line.formatted(""));
+        assertThatThrownBy(() -> TraceReader.readAll(trace)).hasMessageContaining("a zone");
     }
 
     private static int run(Object... args) {

@@ -42,6 +42,9 @@ public final class Replay {
     /** How long past its max_wait_s a client asks a cell that does not answer. */
     private static final long PATIENCE = 30 * Scheduler.SECOND;
 
+    /** A loss has had all its effects on a running query after its lease, and the loan that this rests on. */
+    private static final long LAPSE = 120 * Scheduler.SECOND;
+
     private record Fault(double atS, Runnable strike) {}
 
     private final Estate estate;
@@ -58,6 +61,10 @@ public final class Replay {
     private long running;
     /** The trace's time less the cluster's. */
     private long skipped;
+    /** The Unix time at which the trace's was 0. */
+    private long origin;
+
+    private double longestLeaseS;
 
     private Replay(Topology topology, ReplayOptions options, ReplayObserver observer) {
         this.observer = observer;
@@ -125,13 +132,14 @@ public final class Replay {
         checkNew(line.query(), ids);
         long arrival = Scheduler.micros(line.atS());
         if (ids.size() == 1) {
-            skipped = arrival - scheduler.now();
+            origin = Scheduler.micros(line.originS());
+            skipTo(arrival);
         }
         while (!faults.isEmpty() && faults.element().atS() <= line.atS()) {
-            runTo(Scheduler.micros(faults.element().atS()));
-            faults.remove().strike().run();
+            strikeNext();
         }
         runTo(arrival);
+        longestLeaseS = Math.max(longestLeaseS, line.query().leaseS());
         Submitter submitter = new Submitter(world, outages, tally, line);
         if (!submitter.alive()) {
             tally.addFromLostSite();
@@ -140,7 +148,8 @@ public final class Replay {
         undecided.put(line.query().id(), submitter);
         submitter.submit();
         if (outages.any()) {
-            scheduler.after(Scheduler.micros(line.query().maxWaitS()) + PATIENCE, () -> giveUp(line));
+            double waitS = estate.rulesOf(line.query().tenant()).maxWaitS(line.query());
+            scheduler.after(Scheduler.micros(waitS) + PATIENCE, () -> giveUp(line));
         }
     }
 
@@ -174,13 +183,30 @@ public final class Replay {
 
     private void runTo(long traceTime) {
         while (traceTime - skipped > scheduler.now() + LONGEST_IDLE) {
-            boolean idle = running == 0 && undecided.isEmpty();
-            runUntil(scheduler.now() + LONGEST_IDLE);
-            if (idle) {
-                skipped = traceTime - scheduler.now();
+            long until = scheduler.now() + LONGEST_IDLE;
+            if (!isBusy()) {
+                // The cells need a while after the skip too, to see that a budget's day is over.
+                runUntil(until - LONGEST_IDLE / 2);
+                skipTo(traceTime - LONGEST_IDLE / 2);
             }
+            runUntil(until);
         }
         runUntil(traceTime - skipped);
+    }
+
+    /** The wall clocks keep to the trace's calendar. */
+    private void skipTo(long traceTime) {
+        skipped = traceTime - scheduler.now();
+        world.setWallOrigin(origin + skipped);
+    }
+
+    private boolean isBusy() {
+        return running > 0 || !undecided.isEmpty();
+    }
+
+    private void strikeNext() {
+        runTo(Scheduler.micros(faults.element().atS()));
+        faults.remove().strike().run();
     }
 
     private void failOver() {
@@ -191,7 +217,14 @@ public final class Replay {
     }
 
     private ReplaySummary finish() {
+        while (isBusy() && !faults.isEmpty() && Double.isFinite(faults.element().atS())) {
+            strikeNext();
+        }
         while (!undecided.isEmpty()) {
+            runUntil(scheduler.nextAt());
+        }
+        long noticedBy = scheduler.now() + Scheduler.micros(longestLeaseS) + LAPSE;
+        while (outages.any() && running > 0 && scheduler.now() < noticedBy) {
             runUntil(scheduler.nextAt());
         }
         return tally.summary();

@@ -10,6 +10,8 @@ import java.util.Map;
  * @param workPercent the share of all work that was admitted
  * @param largestAdmittedPercent among the 1% of queries with the most work
  * @param usd the admitted queries' transfer bill
+ * @param delayed how many were decided over 2 s after they came, which only waiting or an outage brings about
+ * @param meanDelayS the mean wait of those
  * @param reasons how many were rejected for each reason
  * @param leasesLost leases that ran out under a running query whose client lived
  * @param interrupted running queries that were stopped, since a site or link of their placement was down
@@ -24,10 +26,19 @@ public record ReplaySummary(
         double usd,
         double medianWaitS,
         double p99WaitS,
+        long delayed,
+        double meanDelayS,
         Map<String, Long> reasons,
         long leasesLost,
         long interrupted,
         long fromLostSites) {
+
+    /** A query that does not wait is decided within this. */
+    public static final double PROMPT_S = 2;
+
+    public double refusedQueriesPercent() {
+        return queries == 0 ? 0 : 100.0 * (queries - admitted) / queries;
+    }
 
     /** For people. */
     public String describe() {

@@ -3,7 +3,9 @@ package dev.tollgate.replay;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,6 +50,9 @@ final class ReplayTally {
                 .limit(Math.max(1, rows.size() / 100))
                 .toList();
         double[] waits = rows.stream().mapToDouble(Row::waitS).sorted().toArray();
+        DoubleSummaryStatistics delays = Arrays.stream(waits)
+                .filter(waitS -> waitS > ReplaySummary.PROMPT_S)
+                .summaryStatistics();
         return new ReplaySummary(
                 rows.size(),
                 rows.stream().filter(Row::admitted).count(),
@@ -57,6 +62,8 @@ final class ReplayTally {
                 usd,
                 quantile(waits, 0.5),
                 quantile(waits, 0.99),
+                delays.getCount(),
+                delays.getAverage(),
                 reasons,
                 leasesLost,
                 interrupted,

@@ -54,6 +54,7 @@ final class Incidents {
                     leader.equals(by)
                             ? "The cell " + cell + " stood still, until " + by + " led it again."
                             : "The cell " + cell + " changed its leader from " + leader + " to " + by + ".",
+                    null,
                     Instant.ofEpochMilli(takeover.fromMs),
                     Instant.ofEpochMilli(takeover.untilMs),
                     List.of(cell)));
@@ -62,11 +63,9 @@ final class Incidents {
         takeover = null;
         Instant now = Instant.ofEpochMilli(nowMs);
         List<Problem> fresh = new ArrayList<>(problems);
-        incidents.replaceAll(old -> old.end() != null || fresh.removeIf(problem -> continues(old, problem))
-                ? old
-                : new Incident(old.kind(), old.subject(), old.message(), old.start(), now, old.seenBy()));
+        incidents.replaceAll(old -> old.end() == null ? carriedOn(old, fresh, now) : old);
         fresh.forEach(problem -> incidents.add(
-                new Incident(problem.kind(), problem.subject(), problem.message(), now, null, List.of(cell))));
+                new Incident(problem.kind(), problem.subject(), problem.message(), null, now, null, List.of(cell))));
         forget(now.minusMillis(ActivityView.SLOTS * ActivityView.SLOT_MS));
     }
 
@@ -74,6 +73,16 @@ final class Incidents {
         return incidents.stream()
                 .filter(incident -> !endedBefore(incident, from))
                 .toList();
+    }
+
+    /** Takes the problem that continues the incident out of the list. Without one, the incident ends. */
+    private static Incident carriedOn(Incident open, List<Problem> fresh, Instant now) {
+        for (int index = 0; index < fresh.size(); index++) {
+            if (continues(open, fresh.get(index))) {
+                return open.saying(fresh.remove(index).message());
+            }
+        }
+        return open.endingAt(now, open.seenBy());
     }
 
     /** Losing more workers is news. Stranded room that shrinks bit by bit is not. */

@@ -172,6 +172,17 @@ class ActivityTest {
                         tuple(Problem.LEADER_CHANGED, beganMs, beganMs + 4000));
     }
 
+    @Test
+    void strandedRoomThatShrinksIsOneIncidentWithItsFirstAndItsLatestSize() {
+        for (String size : List.of("90 cores", "40 cores", "5 cores")) {
+            apply(new Entry.Problems("first", List.of(new Problem(Problem.ROOM_STRANDED, "east", size))));
+            restart(true);
+        }
+        assertThat(view().incidents())
+                .extracting(Incident::message, Incident::beganAs, Incident::end)
+                .containsExactly(tuple("5 cores", "90 cores", null));
+    }
+
     private void admit(String id, String tenant) {
         apply(new Entry.Admit(Samples.query(id).withTenant(tenant), Samples.admission(id)));
     }

@@ -105,7 +105,7 @@ final class ActivityEndpoints {
                                 cluster.estate(),
                                 from,
                                 days.values().stream().map(Answer.Day::view).toList(),
-                                caller.seesQueries(),
+                                name -> caller.seesQueries() && (tenant == null || tenant.equals(name)),
                                 missing)));
     }
 

@@ -4,6 +4,7 @@ import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ActivityView.Incident;
 import dev.tollgate.model.ActivityView.TenantUse;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.TenantLimit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,21 +22,25 @@ import java.util.stream.Stream;
 final class MergedDays {
     private MergedDays() {}
 
+    /** A tenant that the topology lists is there even if it has had no query, as far as it is {@code shown}. */
     static ActivityView of(
             Estate estate,
             Instant from,
             Collection<ActivityView> days,
-            boolean withTenants,
+            Predicate<String> shown,
             List<String> missingCells) {
-        Map<String, TenantUse> tenants = new TreeMap<>();
         long[] none = new long[ActivityView.SLOTS];
-        for (ActivityView day : withTenants ? days : List.<ActivityView>of()) {
-            for (TenantUse use : day.tenants()) {
-                TenantUse nothing =
-                        new TenantUse(use.tenant(), 0, 0, 0, 0, Map.of(), 0, none, none, estate.limitOf(use.tenant()));
-                tenants.put(use.tenant(), plus(tenants.getOrDefault(use.tenant(), nothing), use));
-            }
-        }
+        Function<String, TenantUse> nothing =
+                tenant -> new TenantUse(tenant, 0, 0, 0, 0, Map.of(), 0, none, none, estate.limitOf(tenant));
+        Map<String, TenantUse> tenants = new TreeMap<>();
+        estate.topology().tenants().stream()
+                .map(TenantLimit::name)
+                .filter(name -> !name.equals(TenantLimit.OTHERS) && shown.test(name))
+                .forEach(name -> tenants.put(name, nothing.apply(name)));
+        days.stream()
+                .flatMap(day -> day.tenants().stream())
+                .filter(use -> shown.test(use.tenant()))
+                .forEach(use -> tenants.put(use.tenant(), plus(tenants.computeIfAbsent(use.tenant(), nothing), use)));
         return new ActivityView(
                 from,
                 ActivityView.SLOT_MS / 1000,
@@ -79,7 +86,7 @@ final class MergedDays {
                 .distinct()
                 .sorted()
                 .toList();
-        return new Incident(first.kind(), first.subject(), first.message(), first.start(), end, seenBy);
+        return first.endingAt(end, seenBy);
     }
 
     private static TenantUse plus(TenantUse sum, TenantUse more) {

@@ -36,11 +36,16 @@ final class FreshIds {
     }
 
     Query rename(Query query) {
-        if (tag.isEmpty() || (inUse != null && !inUse.contains(query.id()))) {
-            return query;
-        }
-        tagged++;
-        return query.withId(QueryId.tagged(query.id(), tag));
+        String id = fresh(query.id());
+        String replaces = query.replaces() == null ? null : fresh(query.replaces());
+        tagged += id.equals(query.id()) ? 0 : 1;
+        return id.equals(query.id()) && replaces == null
+                ? query
+                : query.withReplaces(null).withId(id).withReplaces(replaces);
+    }
+
+    private String fresh(String id) {
+        return tag.isEmpty() || (inUse != null && !inUse.contains(id)) ? id : QueryId.tagged(id, tag);
     }
 
     private static @Nullable Set<String> decidedIds(BlockingClient client) {

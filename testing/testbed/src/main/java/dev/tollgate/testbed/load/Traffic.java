@@ -29,6 +29,9 @@ final class Traffic {
     private final LoadOptions options;
     private final LoadTally tally;
     private final Set<String> undecided = ConcurrentHashMap.newKeySet();
+    /** Their leases are meant to end. */
+    private final Set<String> beingReplaced = ConcurrentHashMap.newKeySet();
+
     private final Map<Reservation, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
@@ -60,12 +63,17 @@ final class Traffic {
         Query query = line.query();
         tally.sent(query, dueUs);
         undecided.add(query.id());
+        if (query.replaces() != null) {
+            beingReplaced.add(query.replaces());
+        }
         follow(
                 clients.of(query.id()).reserveShared(query),
                 reservation -> {
                     tally.decided(query, reservation.record().decision(), dueUs, running.size());
                     if (reservation.record().held()) {
                         run(line, reservation);
+                    } else if (query.replaces() != null) {
+                        beingReplaced.remove(query.replaces());
                     }
                     undecided.remove(query.id());
                 },
@@ -117,7 +125,9 @@ final class Traffic {
         CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation);
         running.put(reservation, work);
         var unusedLoss = reservation.lost().thenRun(() -> {
-            tally.lostLease();
+            if (!beingReplaced.remove(reservation.id())) {
+                tally.lostLease();
+            }
             work.cancel(false);
         });
         var unusedEnd = work.whenComplete((actual, cutShort) -> {

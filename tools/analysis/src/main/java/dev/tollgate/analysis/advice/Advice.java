@@ -28,6 +28,9 @@ public record Advice(
         long queries,
         double spanS,
         List<String> notes) {
+    /** Less than this shows nothing of the daily cycle. A day's log starts after midnight and ends before the next. */
+    public static final double WHOLE_DAY_S = 23 * 3600;
+
     /** The fields of a {@link Copy}, so that it can go into a catalog as it is. */
     public record Entry(String table, String site, int days, List<String> route, Effect effect) {
         public Copy copy() {
@@ -56,6 +59,15 @@ public record Advice(
             double firstFillGb,
             double firstFillUsd) {}
 
-    /** How a replay went. The bill is the queries' transfers and the copies' upkeep together. */
-    public record Outcome(double refusedPercent, double workPercent, double usdPerMonth, double upkeepUsdPerMonth) {}
+    /**
+     * How a replay went. The bill is the queries' transfers and the copies' upkeep together.
+     *
+     * @param refusedPercent by value
+     */
+    public record Outcome(
+            double refusedPercent,
+            double refusedQueriesPercent,
+            double workPercent,
+            double usdPerMonth,
+            double upkeepUsdPerMonth) {}
 }

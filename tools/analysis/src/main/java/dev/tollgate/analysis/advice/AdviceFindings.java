@@ -27,7 +27,7 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
     Advice advice(List<Chosen> chosen, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
         if (loss(fitted) >= loss(today) && catalog.copies().isEmpty()) {
-            notes.add("No copy gains more than it costs.");
+            notes.add("No copy was found that fits the disk and gains more than it costs.");
             return advice(List.of(), today, today, today, notes);
         }
         if (loss(predicted) >= loss(today) && catalog.copies().isEmpty()) {
@@ -94,6 +94,7 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
     private Advice.Outcome outcome(CopiesTrial trial) {
         return new Advice.Outcome(
                 rounded(trial.summary.refusedPercent()),
+                rounded(trial.summary.refusedQueriesPercent()),
                 rounded(trial.summary.workPercent()),
                 rounded(MONTH_DAYS * usdPerDay(trial)),
                 rounded(MONTH_DAYS * trial.upkeepUsdPerDay));
@@ -102,31 +103,47 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
     /** What the advice could not use. */
     private List<String> notes() {
         Set<String> unsized = new TreeSet<>();
+        Set<String> endless = new TreeSet<>();
         long reads = 0;
         long undated = 0;
         for (TraceLine line : trace) {
             for (Input input : line.query().inputs()) {
-                Catalog.Table entry = input.name().isEmpty() ? null : catalog.entryOf(input.name());
+                String table = TableNames.of(line.query(), input);
+                if (table.isEmpty()) {
+                    continue;
+                }
+                Catalog.Table entry = catalog.entryOf(table);
                 reads++;
                 undated += input.days() == null ? 1 : 0;
-                if (!input.name().isEmpty() && (entry == null || entry.gbPerDay() == null)) {
-                    unsized.add(input.name());
+                if (entry == null || entry.gbPerDay() == null) {
+                    unsized.add(table);
+                } else if (entry.days() == null && input.days() == null) {
+                    endless.add(table);
                 }
             }
         }
         List<String> notes = new ArrayList<>();
+        if (spanS < Advice.WHOLE_DAY_S) {
+            notes.add(("The queries stand for only %,.0f s. The choice of copies, and each figure for a day or a month,"
+                            + " assume that such traffic goes on day and night.")
+                    .formatted(spanS));
+        }
         if (!unsized.isEmpty()) {
-            notes.add("%,d tables have no gb_per_day in the catalog, and so get no copy: %s%s"
-                    .formatted(
-                            unsized.size(),
-                            unsized.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", ")),
-                            unsized.size() > NAMES_SHOWN ? " and more." : "."));
+            notes.add("These tables have no gb_per_day in the catalog, and so get no copy: " + some(unsized));
+        }
+        if (!endless.isEmpty()) {
+            notes.add("These tables have no days in the catalog, and so get no whole copy: " + some(endless));
         }
         if (undated > 0) {
             notes.add("%,d of %,d reads give no days, so only a copy of the whole table serves them."
                     .formatted(undated, reads));
         }
         return notes;
+    }
+
+    private static String some(Set<String> names) {
+        return names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "))
+                + (names.size() > NAMES_SHOWN ? " and %,d more.".formatted(names.size() - NAMES_SHOWN) : ".");
     }
 
     private double loss(CopiesTrial trial) {

@@ -77,7 +77,7 @@ public final class Advisor {
         for (int round = 1; round <= ROUNDS; round++) {
             CopiesTrial trial = trial(List.of(round == 1 ? catalog : with(chosen)));
             rounds.add(trial);
-            progress.accept("Round %d of %d: %.3f%% refused with %,d copies"
+            progress.accept("Round %d of %d: %.3f%% of the value refused with %,d copies"
                     .formatted(
                             round,
                             ROUNDS,

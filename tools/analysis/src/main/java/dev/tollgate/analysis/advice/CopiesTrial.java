@@ -32,7 +32,8 @@ final class CopiesTrial implements ReplayObserver {
     /** The trace is cut into equal parts, each of which meets the copies of its own catalog, and the last one's feeds. */
     CopiesTrial(Topology topology, List<TraceLine> trace, ReplayOptions options, List<Catalog> catalogs) {
         Estate estate = Estate.of(topology);
-        prices = new PriceHistory(estate, trace.get(trace.size() - 1).atS());
+        prices = new PriceHistory(
+                estate, trace.get(trace.size() - 1).atS() - trace.get(0).atS());
         Iterable<TraceLine> lines = () -> IntStream.range(0, trace.size())
                 .mapToObj(index ->
                         Copying.applyTo(trace.get(index), catalogs.get(index * catalogs.size() / trace.size())))
@@ -54,15 +55,23 @@ final class CopiesTrial implements ReplayObserver {
 
     @Override
     public void decided(TraceLine line, Decision decision, double atS) {
-        if (!(decision instanceof Decision.Admission admission)) {
+        if (decision instanceof Decision.Rejection) {
             refused.add(decision.id());
             refusedValue += line.query().value();
-            return;
+        } else if (decision instanceof Decision.Admission admission) {
+            countReads(line, admission.placement());
         }
-        for (Placement.Part part : admission.placement().parts()) {
+    }
+
+    private void countReads(TraceLine line, Placement placement) {
+        for (Placement.Part part : placement.parts()) {
             Input input = line.query().inputs().get(part.input());
             gbReadByTableAndSite.merge(
-                    List.of(Catalog.normal(input.name()), part.route().get(0)), part.share() * input.gb(), Double::sum);
+                    List.of(
+                            Catalog.normal(TableNames.of(line.query(), input)),
+                            part.route().get(0)),
+                    part.share() * input.gb(),
+                    Double::sum);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.advice;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
 import dev.tollgate.model.Estate;
@@ -24,11 +26,12 @@ public final class Copying {
         Query query = line.query();
         List<Input> inputs = new ArrayList<>();
         for (Input input : query.inputs()) {
-            Catalog.Table entry = input.name().isEmpty() ? null : catalog.entryOf(input.name());
-            List<String> sites = entry == null ? input.sites() : catalog.sitesWith(input.name(), entry, input.days());
+            String table = TableNames.of(query, input);
+            Catalog.Table entry = table.isEmpty() ? null : catalog.entryOf(table);
+            List<String> sites = entry == null ? input.sites() : catalog.sitesWith(table, entry, input.days());
             inputs.add(sites.equals(input.sites()) ? input : input.withSites(sites));
         }
-        return inputs.equals(query.inputs()) ? line : new TraceLine(line.atS(), line.runsS(), query.withInputs(inputs));
+        return inputs.equals(query.inputs()) ? line : line.withQuery(query.withInputs(inputs));
     }
 
     /** A link has one speed, so both directions lose the larger feed. */
@@ -55,6 +58,12 @@ public final class Copying {
                             ? "The catalog has no table or shard '" + table + "'."
                             : "There is no site '" + site + "'.");
         }
+        if (entry.gbPerDay() == null) {
+            throw new InvalidInputException(
+                    "",
+                    "The catalog gives no gb_per_day for " + table
+                            + ", so the copy's upkeep is unknown. Add it, or 0.");
+        }
         List<String> route = new Graph(estate).cheapestRoute(entry.sites(), site, entry.allowedSites());
         if (route.isEmpty()) {
             throw new InvalidInputException(
@@ -65,6 +74,18 @@ public final class Copying {
                 copy -> copy.site().equals(site) && catalog.copiesOf(table).contains(copy));
         copies.add(new Copy(table, site, days, route));
         return catalog.withCopies(copies);
+    }
+
+    /** How many of the trace's reads a copy of the catalog can serve. */
+    public static long readsServed(List<TraceLine> trace, Catalog catalog, String table, int days) {
+        Catalog.Table entry = requireNonNull(catalog.entryOf(table));
+        return trace.stream()
+                .map(TraceLine::query)
+                .flatMap(query -> query.inputs().stream()
+                        .filter(input ->
+                                Catalog.normal(TableNames.of(query, input)).equals(Catalog.normal(table))))
+                .filter(input -> entry.daysNeeded(input.days()) <= days)
+                .count();
     }
 
     /** Throws an {@link InvalidInputException} if a table or a copy is at a site that the estate lacks. */

@@ -44,12 +44,11 @@ final class Dataset {
         Map<String, Dataset> all = new LinkedHashMap<>();
         for (TraceLine line : trace) {
             for (Input input : line.query().inputs()) {
-                Catalog.Table entry = input.name().isEmpty() ? null : catalog.entryOf(input.name());
+                String table = TableNames.of(line.query(), input);
+                Catalog.Table entry = table.isEmpty() ? null : catalog.entryOf(table);
                 Double gbPerDay = entry == null ? null : entry.gbPerDay();
                 if (entry != null && gbPerDay != null) {
-                    all.computeIfAbsent(
-                                    Catalog.normal(input.name()),
-                                    name -> new Dataset(input.name(), all.size(), entry, gbPerDay))
+                    all.computeIfAbsent(Catalog.normal(table), name -> new Dataset(table, all.size(), entry, gbPerDay))
                             .note(input, diskGb);
                 }
             }

@@ -3,6 +3,8 @@ package dev.tollgate.analysis.advice;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +14,8 @@ import java.util.TreeMap;
 /**
  * As much of a trace as can be replayed several times in a few minutes: all of it, or else slices of ten minutes that
  * are spread evenly over it. Effort is counted, never timed, so the same trace always gives the same excerpt.
+ *
+ * <p>An estate with budgets gets the whole trace as it is, since they run out only over whole days and months.
  */
 public final class Excerpt {
     private static final double SLICE_S = 600;
@@ -28,6 +32,8 @@ public final class Excerpt {
         double effort;
     }
 
+    private final Estate estate;
+    private final boolean hasBudgets;
     private final double effortPerQuery;
     private final double effortPerS;
     private final TreeMap<Long, Slice> slices = new TreeMap<>();
@@ -42,6 +48,9 @@ public final class Excerpt {
     private double lastKeptS;
 
     public Excerpt(Estate estate) {
+        this.estate = estate;
+        hasBudgets = estate.topology().tenants().stream()
+                .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
         effortPerQuery = 0.6 + estate.siteCount() / 30.0;
         // Every two cells exchange news of every resource, whether or not a query comes.
         effortPerS = 5 + estate.cellCount() * estate.resourceCount() / 30.0;
@@ -58,7 +67,7 @@ public final class Excerpt {
             return;
         }
         Slice slice = slices.computeIfAbsent(index, unused -> new Slice());
-        double more = effortPerQuery + effortPerS * Math.min(busyS, SLICE_S);
+        double more = hasBudgets ? 0 : effortPerQuery + effortPerS * Math.min(busyS, SLICE_S);
         slice.lines.add(line);
         slice.effort += more;
         effort += more;
@@ -77,8 +86,13 @@ public final class Excerpt {
         return queries;
     }
 
-    /** The slices end to end, from 0. */
+    /** The slices end to end. */
     public List<TraceLine> lines() {
+        if (hasBudgets) {
+            return slices.values().stream()
+                    .flatMap(slice -> slice.lines.stream())
+                    .toList();
+        }
         List<TraceLine> lines = new ArrayList<>();
         double shiftS = firstS;
         double idleFromS = 0;
@@ -92,8 +106,7 @@ public final class Excerpt {
                 double atS = Math.max(
                         lines.isEmpty() ? 0 : lines.get(lines.size() - 1).atS(), line.atS() - shiftS);
                 lines.add(new TraceLine(atS, line.runsS(), line.query()));
-                idleFromS =
-                        Math.max(idleFromS, atS + line.runsS() + line.query().maxWaitS());
+                idleFromS = Math.max(idleFromS, atS + longestStayS(line));
             }
         }
         return lines;
@@ -107,6 +120,12 @@ public final class Excerpt {
             spanS += rank(index) < cutRank ? Math.min(SLICE_S, endS - index * SLICE_S) : 0;
         }
         return Math.max(1, spanS);
+    }
+
+    private double longestStayS(TraceLine line) {
+        Query query = line.query();
+        TenantLimit rules = estate.rulesOf(query.tenant());
+        return rules.maxWaitS(query) + line.runsS();
     }
 
     /** From 0 to 1. The slices below any rank are evenly spread, and in step with no hour or day. */

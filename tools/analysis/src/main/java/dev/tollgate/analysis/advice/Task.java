@@ -53,7 +53,7 @@ record Task(TraceLine line, List<Read> reads, double weight) {
                     own.add(task);
                     joins.put(group, task);
                 }
-                Dataset dataset = datasets.get(Catalog.normal(input.name()));
+                Dataset dataset = datasets.get(Catalog.normal(TableNames.of(query, input)));
                 task.reads.add(new Read(input, dataset, dataset == null ? 0 : dataset.sizeFor(input)));
             }
             own.stream()

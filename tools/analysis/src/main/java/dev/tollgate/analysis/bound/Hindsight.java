@@ -3,12 +3,15 @@ package dev.tollgate.analysis.bound;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +59,9 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
         this(null, 0, 0);
     }
 
-    public Bound bound(Estate estate, List<TraceLine> trace, Progress progress) {
+    public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
+        List<TraceLine> trace = untilReplaced(
+                offers.stream().map(line -> withTenantsWait(line, estate)).toList());
         Bids maker = new Bids(estate, delayS);
         Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);
         long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();
@@ -88,6 +93,30 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
                 delayS,
                 slots.lengthS(),
                 enlargements(estate, worth));
+    }
+
+    /** A query that is replaced holds its room at least from its latest start until its replacement comes. */
+    private List<TraceLine> untilReplaced(List<TraceLine> trace) {
+        Map<String, Double> replacedAtS = new HashMap<>();
+        for (TraceLine line : trace) {
+            if (line.query().replaces() != null) {
+                replacedAtS.merge(line.query().replaces(), line.atS(), Math::min);
+            }
+        }
+        return trace.stream()
+                .map(line -> {
+                    double untilS = replacedAtS.getOrDefault(line.query().id(), Double.POSITIVE_INFINITY);
+                    double heldS =
+                            Math.max(0, untilS - line.atS() - line.query().maxWaitS() - delayS);
+                    return heldS < line.runsS() ? new TraceLine(line.atS(), heldS, line.time(), line.query()) : line;
+                })
+                .toList();
+    }
+
+    private static TraceLine withTenantsWait(TraceLine line, Estate estate) {
+        Query query = line.query();
+        double waitS = estate.rulesOf(query.tenant()).maxWaitS(query);
+        return waitS == query.maxWaitS() ? line : line.withQuery(query.withMaxWaitS(waitS));
     }
 
     private static double sumOverSlots(double[][] prices, int resource) {

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -105,13 +107,14 @@ final class SortedRows implements Closeable {
         };
     }
 
-    /** Of rows that are sorted by time. The first arrives at 0. */
+    /** Of rows that are sorted by time. The first arrives at 0, and each keeps its date. */
     void writeTrace(OutputStream out) throws IOException {
         Source sorted = sorted();
         Row first = sorted.next();
         for (Row row = first; first != null && row != null; row = sorted.next()) {
             String times = "{\"at_s\":" + seconds(row.atNanos() - first.atNanos()) + ",\"runs_s\":" + row.runsS();
-            out.write((times + ",\"query\":").getBytes(US_ASCII));
+            Instant time = Instant.EPOCH.plusNanos(row.atNanos()).truncatedTo(ChronoUnit.MILLIS);
+            out.write((times + ",\"time\":\"" + time + "\",\"query\":").getBytes(US_ASCII));
             out.write(row.query());
             out.write('}');
             out.write('\n');

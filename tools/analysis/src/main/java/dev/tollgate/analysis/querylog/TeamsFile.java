@@ -6,6 +6,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Require;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -64,7 +65,8 @@ public final class TeamsFile {
         }
     }
 
+    /** Some systems store an accent apart from its letter. */
     private static String normal(String user) {
-        return user.strip().toLowerCase(Locale.ROOT);
+        return Normalizer.normalize(user.strip(), Normalizer.Form.NFC).toLowerCase(Locale.ROOT);
     }
 }

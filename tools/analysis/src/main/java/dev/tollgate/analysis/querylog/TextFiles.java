@@ -5,9 +5,14 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +24,28 @@ final class TextFiles {
 
     private TextFiles() {}
 
-    /** With no encoding, it is UTF-8 or UTF-16. */
+    /** With no encoding, it is UTF-8 or UTF-16. So is a file that is plainly Unicode, since one option serves every file. */
     static BufferedReader open(Path file, @Nullable Charset encoding) throws IOException {
         InputStream raw = Files.newInputStream(file);
-        InputStream bytes = name(file).endsWith(".gz") ? new GZIPInputStream(raw, BUFFER) : raw;
+        PushbackInputStream bytes =
+                new PushbackInputStream(name(file).endsWith(".gz") ? new GZIPInputStream(raw, BUFFER) : raw, BUFFER);
         return new BufferedReader(
-                encoding == null ? new UnicodeReader(bytes) : new InputStreamReader(bytes, encoding.newDecoder()),
+                encoding == null || looksLikeUnicode(bytes)
+                        ? new UnicodeReader(bytes)
+                        : new InputStreamReader(bytes, encoding.newDecoder()),
                 BUFFER);
+    }
+
+    /** It begins with a byte order mark, or has letters beyond ASCII near its start that are all sound UTF-8. */
+    private static boolean looksLikeUnicode(PushbackInputStream bytes) throws IOException {
+        byte[] start = bytes.readNBytes(BUFFER);
+        bytes.unread(start);
+        String mark = HexFormat.of().formatHex(start, 0, Math.min(2, start.length));
+        CharBuffer text = CharBuffer.allocate(BUFFER);
+        ByteBuffer rest = ByteBuffer.wrap(start);
+        boolean sound =
+                !StandardCharsets.UTF_8.newDecoder().decode(rest, text, false).isError();
+        return mark.equals("fffe") || mark.equals("feff") || (sound && text.position() < rest.position());
     }
 
     /** Refuses a workbook, which would otherwise be taken for broken JSON or YAML. */

@@ -1,25 +1,31 @@
 package dev.tollgate.analysis.report;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.analysis.advice.Advice;
 import dev.tollgate.analysis.advice.Excerpt;
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplaySummary;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one trace in several scenarios, on all cores, and gathers what a report needs. */
 public final class Comparison {
-    private static final int REMEDIES_SHOWN = 3;
+    /** One query's bill, or one gap between arrivals, that is more of the whole than this says too much about it. */
+    private static final double MOST_OF_ONE = 0.1;
 
-    /** Any change at all moves the refusals by about this share. */
-    private static final double LEAST_GAIN = 0.01;
+    private static final double MONTH_S = 30 * 86_400;
 
     private static final List<Double> ADMISSION_USD = List.of(0.1, 1.0, 10.0, 100.0, 1000.0);
 
@@ -28,6 +34,9 @@ public final class Comparison {
     private final Consumer<String> progress;
 
     public Comparison(List<TraceLine> trace, Consumer<String> progress) {
+        if (trace.isEmpty()) {
+            throw new InvalidInputException("--trace", "has no queries.");
+        }
         this.trace = trace;
         this.progress = progress;
         periods = Periods.of(trace);
@@ -53,51 +62,66 @@ public final class Comparison {
             ReportScenario subject,
             boolean priced,
             List<Recording.Run> runs,
-            String baseline,
+            @Nullable String baseline,
             @Nullable Bound bound) {
         Recording.Run now = runs.get(0);
-        double longestWaitS = subject.maxWaitS() != null
-                ? subject.maxWaitS()
-                : trace.stream()
-                        .mapToDouble(line -> line.query().maxWaitS())
-                        .max()
-                        .orElse(0);
-        List<Remedy> remedies = Remedy.candidates(subject, now.obstacles(), longestWaitS);
-        List<Double> settings = priced ? ADMISSION_USD : List.of();
-        Stream<Remedy> sweep = settings.stream()
-                .map(usd -> new Remedy(
-                        "admission_usd: " + usd,
-                        subject.withTopology(subject.topology().withAdmissionUsd(usd))));
         Excerpt excerpt = new Excerpt(Estate.of(subject.topology()));
         trace.forEach(excerpt::add);
         List<TraceLine> slices = excerpt.lines();
         boolean whole = slices.size() == trace.size();
-        Stream<Remedy> control =
-                whole ? Stream.of() : Stream.of(new Remedy("no change, on slices of the trace", subject));
-        List<ReplaySummary> summaries =
-                Stream.of(sweep, remedies.stream(), control).flatMap(changes -> changes).toList().parallelStream()
-                        .map(change -> replay(
-                                change.description(), change.scenario(), whole ? trace : slices, ReplayObserver.NONE))
-                        .toList();
+        Remedies remedies = new Remedies(subject, now, periods.spanS());
+        Map<Double, Remedy> settings = new TreeMap<>();
+        for (double usd : priced ? ADMISSION_USD : List.<Double>of()) {
+            settings.put(
+                    usd,
+                    new Remedy(
+                            "admission_usd: " + usd,
+                            old -> old.withTopology(old.topology().withAdmissionUsd(usd))));
+        }
+        Remedy control = new Remedy("no change, on slices of the trace", old -> old);
+        List<Remedy> all = new ArrayList<>(remedies.toTry());
+        all.addAll(settings.values());
+        all.addAll(whole ? List.of() : List.of(control));
+        Map<Remedy, ReplaySummary> results = all.parallelStream()
+                .collect(Collectors.toMap(
+                        change -> change,
+                        change -> replay(
+                                change.description(),
+                                change.edit().apply(subject),
+                                whole ? trace : slices,
+                                ReplayObserver.NONE)));
+        Function<Remedy, ReplaySummary> after = change -> requireNonNull(results.get(change));
         Report.Trial trial = whole
-                ? new Report.Trial(now.summary(), periods.spanS())
-                : new Report.Trial(summaries.get(summaries.size() - 1), excerpt.spanS());
-
-        List<Report.Setting> tradeOff = new ArrayList<>();
-        for (int index = 0; index < settings.size(); index++) {
-            tradeOff.add(new Report.Setting(settings.get(index), summaries.get(index)));
-        }
-        List<Report.Change> changes = new ArrayList<>();
-        for (int index = 0; index < remedies.size(); index++) {
-            changes.add(new Report.Change(remedies.get(index).description(), summaries.get(settings.size() + index)));
-        }
-        List<Report.Change> best = changes.stream()
-                .filter(change -> change.summary().refusedPercent()
-                        < (1 - LEAST_GAIN) * trial.summary().refusedPercent())
-                .sorted(Comparator.comparingDouble(change -> change.summary().refusedPercent()))
-                .limit(REMEDIES_SHOWN)
+                ? new Report.Trial(now.summary(), 1)
+                : new Report.Trial(after.apply(control), excerpt.spanS() / Math.max(1, periods.spanS()));
+        Report.Changes changes = new Report.Changes(
+                remedies.best(trial.summary(), after),
+                remedies.toTry().stream().map(Remedy::description).toList(),
+                remedies.tooShortForWait());
+        List<Report.Setting> tradeOff = settings.entrySet().stream()
+                .map(setting -> new Report.Setting(setting.getKey(), after.apply(setting.getValue())))
                 .toList();
-        return new Report(title, periods, runs, baseline, trial, best, tradeOff, bound);
+        return new Report(title, periods, tracesPerMonth(runs), runs, baseline, trial, changes, tradeOff, bound);
+    }
+
+    /**
+     * By what to multiply the runs' bills to get those of 30 days. Null if the trace cannot bear that: it covers less
+     * than a day, or one transfer or one pause is a large part of it.
+     */
+    public @Nullable Double tracesPerMonth(List<Recording.Run> runs) {
+        double longestGapS = IntStream.range(1, trace.size())
+                .mapToDouble(
+                        index -> trace.get(index).atS() - trace.get(index - 1).atS())
+                .max()
+                .orElse(0);
+        double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
+        if (periods.spanS() < Advice.WHOLE_DAY_S
+                || longestGapS > MOST_OF_ONE * periods.spanS()
+                || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
+            return null;
+        }
+        // Seven nights' jobs span six days, and stand for seven.
+        return MONTH_S / (periods.spanS() + longestGapS);
     }
 
     public Periods periods() {
@@ -111,7 +135,7 @@ public final class Comparison {
 
     private ReplaySummary replay(String name, ReportScenario scenario, List<TraceLine> lines, ReplayObserver observer) {
         ReplaySummary summary = scenario.replay(lines, observer);
-        progress.accept("%.3f%% refused: %s".formatted(summary.refusedPercent(), name));
+        progress.accept("%.3f%% of the value refused: %s".formatted(summary.refusedPercent(), name));
         return summary;
     }
 }

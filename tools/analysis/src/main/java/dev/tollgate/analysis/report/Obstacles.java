@@ -1,86 +1,187 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.analysis.report.Obstacle.Kind;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.TraceLine;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Why queries were refused, and which sites, links and quotas their rejections name. */
+/** Why queries were refused, and what stood in their way. */
 final class Obstacles {
-    /** @param example the message of the first */
-    record Reason(String name, long refused, double value, String example) {
-        Reason plus(Reason other) {
-            return new Reason(name, refused + other.refused, value + other.value, example);
-        }
-    }
-
     /**
-     * A site, a quota, or both directions of a link, which is then named {@code a<>b}. Amounts are millicores or kbit/s.
+     * Several limits share one reason, and each has its own cure.
      *
-     * @param blame the refused value, shared equally among the resources that each rejection names
-     * @param needed the most that a query asked of it and could never have had, or else 0
+     * @param name the reason, or else the tenant's limit that is behind it
+     * @param reason that of the first such rejection
+     * @param example its message
      */
-    record Obstacle(String name, Resource.Kind kind, long capacity, long refused, double blame, long needed) {
-        Obstacle plus(Obstacle other) {
-            return new Obstacle(
-                    name, kind, capacity, refused + other.refused, blame + other.blame, Math.max(needed, other.needed));
+    record Cause(String name, long refused, String reason, String example) {
+        Cause plus(Cause other) {
+            return new Cause(name, refused + other.refused, reason, example);
         }
     }
 
-    static final String BOTH_WAYS = "<>";
+    private record Key(Kind kind, String name) {}
+
+    private static final class Tally {
+        final Set<Resource> resources = new HashSet<>();
+        long refused;
+        double blame;
+        long needed;
+        boolean contended;
+    }
 
     private final Estate estate;
-    private final Map<String, Reason> reasons = new TreeMap<>();
-    private final Map<String, Obstacle> obstacles = new TreeMap<>();
+    private final Loads loads;
+    private final Map<String, Cause> causes = new TreeMap<>();
+    private final Map<Key, Tally> tallies = new LinkedHashMap<>();
+    private double shortestWaitS = Double.MAX_VALUE;
 
-    Obstacles(Estate estate) {
+    Obstacles(Estate estate, double originS) {
         this.estate = estate;
+        loads = new Loads(estate, originS);
     }
 
-    void add(Decision.Rejection rejection, double value) {
-        reasons.merge(rejection.reason(), new Reason(rejection.reason(), 1, value, rejection.message()), Reason::plus);
-        Set<String> named = new HashSet<>();
-        for (Decision.Blocker blocker : rejection.blockedBy()) {
-            int index = estate.resourceIndex(blocker.resource());
-            if (index != Estate.NONE) {
-                Resource resource = estate.resource(index);
-                String name = name(resource);
-                Obstacle obstacle = new Obstacle(
-                        name,
-                        resource.kind(),
-                        resource.capacity(),
-                        named.add(name) ? 1 : 0,
-                        value / rejection.blockedBy().size(),
-                        rejection.retryable() ? 0 : blocker.needed());
-                obstacles.merge(name, obstacle, Obstacle::plus);
-            }
+    /** Decisions come in order of time. */
+    void add(TraceLine line, Decision decision, double atS) {
+        if (decision instanceof Decision.Rejection rejection) {
+            refused(line, rejection, atS);
+        } else if (decision instanceof Decision.Admission admission) {
+            loads.admitted(line, admission.placement(), atS);
         }
     }
 
     /** The commonest first. */
-    List<Reason> reasons() {
-        return reasons.values().stream()
-                .sorted(Comparator.comparingLong(Reason::refused).reversed())
+    List<Cause> causes() {
+        return causes.values().stream()
+                .sorted(Comparator.comparingLong(Cause::refused).reversed())
                 .toList();
     }
 
     /** The worst first. */
     List<Obstacle> obstacles() {
-        return obstacles.values().stream()
+        return tallies.entrySet().stream()
+                .map(one -> obstacle(one.getKey(), one.getValue()))
                 .sorted(Comparator.comparingDouble(Obstacle::blame).reversed())
                 .toList();
     }
 
+    /** The least that a query could wait, of those that were told to try later. */
+    double shortestWaitS() {
+        return shortestWaitS;
+    }
+
+    private void refused(TraceLine line, Decision.Rejection rejection, double atS) {
+        Query query = line.query();
+        Set<Key> named = new HashSet<>();
+        Kind worst = null;
+        for (Decision.Blocker blocker : rejection.blockedBy()) {
+            Resource resource = estate.resource(estate.resourceIndex(blocker.resource()));
+            resource = resource.isPool() ? estate.resource(estate.compute(resource.from())) : resource;
+            Kind kind = wantsIdleGuarantees(query, resource, blocker, atS) ? Kind.GUARANTEES : kind(resource);
+            worst = worst == null ? kind : worst;
+            Key key = new Key(kind, name(resource));
+            Tally tally = tallies.computeIfAbsent(key, unused -> new Tally());
+            tally.resources.add(resource);
+            tally.refused += named.add(key) ? 1 : 0;
+            tally.blame += query.value() / rejection.blockedBy().size();
+            // One that is only full, and could relieve another, is said to lack a single unit.
+            boolean tooSmall = !rejection.retryable() && blocker.needed() > blocker.free() + 1;
+            tally.needed = Math.max(tally.needed, tooSmall ? blocker.needed() : 0);
+            tally.contended |= rejection.retryable();
+            loads.refused(line, resource.name(), blocker.needed(), atS);
+        }
+        String cause = cause(query, rejection.reason(), worst);
+        causes.merge(cause, new Cause(cause, 1, rejection.reason(), rejection.message()), Cause::plus);
+        TenantLimit rules = estate.rulesOf(query.tenant());
+        if (rejection.retryable()) {
+            shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
+        }
+    }
+
+    /** Whether the site had the room, and other tenants' unused guarantees made it too scarce or too dear. */
+    private boolean wantsIdleGuarantees(Query query, Resource site, Decision.Blocker blocker, double atS) {
+        if (site.kind() != Resource.Kind.COMPUTE || !estate.hasGuarantees(site.name())) {
+            return false;
+        }
+        long unused = site.capacity() - loads.held(site.name(), atS);
+        long idle = loads.idleGuarantees(site.name(), query.tenant(), atS);
+        return idle > 0 && blocker.needed() <= unused && (blocker.needed() > unused - idle || 2 * idle >= unused);
+    }
+
+    private String cause(Query query, String reason, @Nullable Kind worst) {
+        TenantLimit rules = estate.rulesOf(query.tenant());
+        if (worst == Kind.DAILY_BUDGET || worst == Kind.MONTHLY_BUDGET) {
+            return reason.equals(Reasons.OVER_BUDGET) ? "budget" : reason;
+        }
+        if (reason.equals(Reasons.OVER_BUDGET)) {
+            return rules.capBill(query).equals(query) ? "max_usd" : "max_query_usd";
+        }
+        if (reason.equals(Reasons.OVER_QUOTA) && !rules.allowsLease(query)) {
+            return "max_lease_s";
+        }
+        return worst == Kind.GUARANTEES && !reason.equals(Reasons.UNREACHABLE) ? "guaranteed_cores" : reason;
+    }
+
+    private Obstacle obstacle(Key key, Tally tally) {
+        double scale = key.kind().scale;
+        Map<String, Double> peakUse = new TreeMap<>();
+        double guaranteed = 0;
+        for (TenantLimit tenant : estate.topology().tenants()) {
+            Double cores = tenant.guaranteedCores().get(key.name());
+            if (cores != null && (key.kind() == Kind.SITE || key.kind() == Kind.GUARANTEES)) {
+                guaranteed += cores;
+                peakUse.put(tenant.name(), loads.peakHeld(Guarantees.ownPool(key.name(), tenant.name())) / scale);
+            }
+        }
+        long capacity = tally.resources.iterator().next().capacity();
+        long wanted = tally.resources.stream()
+                .mapToLong(resource -> loads.peakWanted(resource.name()))
+                .max()
+                .orElseThrow();
+        return new Obstacle(
+                key.kind(),
+                key.name(),
+                key.kind() == Kind.GUARANTEES ? guaranteed : capacity / scale,
+                tally.refused,
+                tally.blame,
+                tally.needed / scale,
+                wanted / scale + guaranteed,
+                tally.contended,
+                peakUse);
+    }
+
+    private static Kind kind(Resource resource) {
+        if (resource.kind() != Resource.Kind.QUOTA) {
+            return resource.kind() == Resource.Kind.LINK ? Kind.LINK : Kind.SITE;
+        }
+        if (resource.isBudget()) {
+            return BillingPeriod.of(resource.name()) == BillingPeriod.DAY ? Kind.DAILY_BUDGET : Kind.MONTHLY_BUDGET;
+        }
+        return resource.name().startsWith(Resource.coreQuotaName("")) ? Kind.CORE_QUOTA : Kind.BANDWIDTH_QUOTA;
+    }
+
     private String name(Resource resource) {
-        return resource.kind() != Resource.Kind.LINK
-                ? resource.name()
-                : estate.site(Math.min(resource.from(), resource.to())).name()
-                        + BOTH_WAYS
+        return switch (resource.kind()) {
+            case COMPUTE -> resource.name();
+            case QUOTA -> resource.name().substring(resource.name().indexOf(':') + 1);
+            case LINK ->
+                estate.site(Math.min(resource.from(), resource.to())).name()
+                        + Obstacle.BOTH_WAYS
                         + estate.site(Math.max(resource.from(), resource.to())).name();
+        };
     }
 }

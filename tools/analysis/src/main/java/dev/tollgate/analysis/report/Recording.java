@@ -36,21 +36,26 @@ public final class Recording implements ReplayObserver {
         }
     }
 
-    /** A site's cores or one direction of a link, with its means by period: null where there was no sample. */
-    record Track(
-            String name,
-            boolean link,
-            long capacity,
-            List<@Nullable BigDecimal> fills,
-            List<@Nullable BigDecimal> prices) {}
+    /** A site's cores or one direction of a link, with its means by period. A price is null where none was sampled. */
+    record Track(String name, boolean link, long capacity, List<BigDecimal> fills, List<@Nullable BigDecimal> prices) {}
 
-    /** A size is the power of ten just below a query's core-seconds. */
+    /**
+     * A size is the power of ten just below a query's core-seconds.
+     *
+     * @param largestUsd the largest bill of one query
+     * @param chance by what share the refused value would vary, if each refusal were a matter of chance
+     * @param admittedAfterEnd queries that waited until after the last arrival, when room came for nothing
+     */
     public record Run(
             String name,
             ReplaySummary summary,
             double upkeepUsdPerDay,
-            List<Obstacles.Reason> reasons,
-            List<Obstacles.Obstacle> obstacles,
+            double largestUsd,
+            double chance,
+            long admittedAfterEnd,
+            double shortestWaitS,
+            List<Obstacles.Cause> causes,
+            List<Obstacle> obstacles,
             List<Count> periods,
             Map<Integer, Count> sizes,
             List<Map.Entry<String, Count>> tenants,
@@ -63,9 +68,13 @@ public final class Recording implements ReplayObserver {
     private final Map<String, Count> byTenant = new TreeMap<>();
     private final Obstacles obstacles;
     private final ReplayObserver also;
-    private final double[][] fillSums;
+    private final Fills fills;
     private final double[][] priceSums;
     private final int[] samples;
+    private double largestUsd;
+    private double refusedValue;
+    private double refusedValueSquares;
+    private long admittedAfterEnd;
 
     /** {@code also} hears of each decision. */
     Recording(Estate estate, Periods periods, ReplayObserver also) {
@@ -74,8 +83,8 @@ public final class Recording implements ReplayObserver {
         this.periods = periods;
         byPeriod = new Count[periods.count()];
         Arrays.fill(byPeriod, Count.NONE);
-        obstacles = new Obstacles(estate);
-        fillSums = new double[estate.resourceCount()][periods.count()];
+        obstacles = new Obstacles(estate, periods.originS());
+        fills = new Fills(estate, periods);
         priceSums = new double[estate.resourceCount()][periods.count()];
         samples = new int[periods.count()];
     }
@@ -88,17 +97,26 @@ public final class Recording implements ReplayObserver {
     @Override
     public void decided(TraceLine line, Decision decision, double atS) {
         also.decided(line, decision, atS);
+        obstacles.add(line, decision, atS);
+        if (decision instanceof Decision.Admission admission) {
+            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
+            fills.admitted(admission.placement(), atS, atS + line.runsS());
+            count(line, true, admission.placement().usd());
+        } else {
+            count(line, false, 0);
+        }
+    }
+
+    private void count(TraceLine line, boolean admitted, double usd) {
         double value = line.query().value();
-        Count count = decision instanceof Decision.Admission admission
-                ? new Count(1, 0, value, 0, admission.placement().usd())
-                : new Count(1, 1, value, value, 0);
+        Count count = admitted ? new Count(1, 0, value, 0, usd) : new Count(1, 1, value, value, usd);
         int period = periods.indexOf(line.atS());
         byPeriod[period] = byPeriod[period].plus(count);
         bySize.merge((int) Math.log10(Math.max(1, line.query().cores() * line.runsS())), count, Count::plus);
         byTenant.merge(line.query().tenant(), count, Count::plus);
-        if (decision instanceof Decision.Rejection rejection) {
-            obstacles.add(rejection, value);
-        }
+        refusedValue += count.refusedValue();
+        refusedValueSquares += count.refusedValue() * count.refusedValue();
+        largestUsd = Math.max(largestUsd, usd);
     }
 
     @Override
@@ -110,9 +128,8 @@ public final class Recording implements ReplayObserver {
         samples[period]++;
         for (CapacityView.ResourceView one : view.resources()) {
             int resource = estate.resourceIndex(one.name());
-            if (one.capacity() > 0) {
-                fillSums[resource][period] += (double) one.reserved() / one.capacity();
-                priceSums[resource][period] += Double.isFinite(one.price()) ? one.price() : 0;
+            if (one.capacity() > 0 && Double.isFinite(one.price())) {
+                priceSums[resource][period] += one.price();
             }
         }
     }
@@ -127,7 +144,11 @@ public final class Recording implements ReplayObserver {
                 name,
                 summary,
                 upkeepUsdPerDay,
-                obstacles.reasons(),
+                largestUsd,
+                refusedValue == 0 ? 0 : Math.sqrt(refusedValueSquares) / refusedValue,
+                admittedAfterEnd,
+                obstacles.shortestWaitS(),
+                obstacles.causes(),
                 obstacles.obstacles(),
                 List.of(byPeriod),
                 bySize,
@@ -141,7 +162,9 @@ public final class Recording implements ReplayObserver {
                 resource.name(),
                 resource.kind() == Resource.Kind.LINK,
                 resource.capacity(),
-                means(fillSums[index]),
+                Arrays.stream(fills.meansOf(index))
+                        .mapToObj(fill -> new BigDecimal(fill, PLOTTED_DIGITS))
+                        .toList(),
                 means(priceSums[index]));
     }
 

@@ -1,100 +1,143 @@
 package dev.tollgate.analysis.report;
 
-import dev.tollgate.analysis.report.Obstacles.Obstacle;
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** A change that might cut refusals, and is worth a replay to find out. */
-record Remedy(String description, ReportScenario scenario) {
-    private static final int TRIED_OF_EACH_KIND = 3;
-    private static final double LEAST_BLAME_SHARE = 0.1;
-    private static final double SITE_GROWTH = 1.25;
-    private static final double LINK_AND_QUOTA_GROWTH = 2;
-    private static final int WAIT_S = 60;
+record Remedy(String description, UnaryOperator<ReportScenario> edit) {
+    static final int WAIT_S = 60;
 
-    /** @param longestWaitS the most that a query of the trace may wait already */
-    static List<Remedy> candidates(ReportScenario now, List<Obstacle> obstacles, double longestWaitS) {
-        List<Remedy> remedies = new ArrayList<>();
-        for (Resource.Kind kind : Resource.Kind.values()) {
-            obstacles.stream()
-                    .filter(obstacle -> obstacle.kind() == kind)
-                    .filter(obstacle -> obstacle.blame()
-                            >= LEAST_BLAME_SHARE * obstacles.get(0).blame())
-                    .limit(TRIED_OF_EACH_KIND)
-                    .forEach(obstacle -> addEnlargement(remedies, now, obstacle));
-        }
-        if (!obstacles.isEmpty() && longestWaitS < WAIT_S) {
-            remedies.add(new Remedy(
-                    "Let every query wait up to " + WAIT_S + " s for room (max_wait_s)", now.withMaxWaitS(WAIT_S)));
-        }
-        return remedies;
+    /** Prices refuse queries before a resource is full, and cells cannot use what each other has borrowed. */
+    private static final double HEADROOM = 1.25;
+
+    /** Sizes that are closer than this are not worth a replay each. */
+    private static final double DISTINCT = 1.2;
+
+    static Remedy waiting() {
+        return new Remedy(
+                "Let every query wait at least " + WAIT_S + " s for room (max_wait_s)",
+                now -> now.withLeastWaitS(WAIT_S));
     }
 
-    private static void addEnlargement(List<Remedy> remedies, ReportScenario now, Obstacle obstacle) {
-        try {
-            remedies.add(
-                    switch (obstacle.kind()) {
-                        case COMPUTE -> largerSite(now, obstacle);
-                        case LINK -> fasterLink(now, obstacle);
-                        case QUOTA -> higherQuota(now, obstacle);
-                    });
-        } catch (InvalidInputException pastALimit) {
-            // A change that no user could make is no advice.
-        }
-    }
-
-    private static Remedy largerSite(ReportScenario now, Obstacle obstacle) {
+    /** Ways to remove an obstacle, the smallest first. The last has room for the peak of what it refused. */
+    static List<Remedy> sizesFor(Obstacle obstacle, ReportScenario now) {
         Estate estate = Estate.of(now.topology());
-        Site site = estate.site(estate.siteIndex(obstacle.name()));
-        double millicores = Math.max(SITE_GROWTH * obstacle.capacity(), (double) obstacle.needed());
-        int servers = Math.max(site.servers() + 1, (int) Math.ceil(millicores / 1000 / site.coresPerServer()));
-        return new Remedy(
-                "Enlarge the site " + site.name() + " from " + site.servers() + " to " + servers + " servers",
-                now.withServers(site.name(), servers));
-    }
-
-    private static Remedy fasterLink(ReportScenario now, Obstacle obstacle) {
-        String[] ends = obstacle.name().split(Obstacles.BOTH_WAYS, -1);
-        BigDecimal gbps = grown(obstacle, 1e6);
-        return new Remedy(
-                "Speed up the link between " + ends[0] + " and " + ends[1] + span(obstacle, 1e6) + " Gbit/s",
-                now.withGbps(ends[0], ends[1], gbps.doubleValue()));
-    }
-
-    private static Remedy higherQuota(ReportScenario now, Obstacle obstacle) {
-        String tenant = obstacle.name().substring(obstacle.name().indexOf(':') + 1);
-        String start = "Raise the quota of the tenant " + tenant;
-        if (obstacle.name().equals(Resource.coreQuotaName(tenant))) {
-            return new Remedy(
-                    start + span(obstacle, 1e3) + " cores",
-                    now.withMaxCores(tenant, grown(obstacle, 1e3).doubleValue()));
+        List<Remedy> sizes = new ArrayList<>();
+        if (obstacle.kind() == Obstacle.Kind.GUARANTEES) {
+            addLowerGuarantees(sizes, obstacle, estate, 1);
+            if (obstacle.peakUse().values().stream().anyMatch(cores -> cores > 0)) {
+                addLowerGuarantees(sizes, obstacle, estate, 0.5);
+            }
+            return sizes;
         }
-        if (obstacle.name().equals(Resource.bandwidthQuotaName(tenant))) {
-            return new Remedy(
-                    start + span(obstacle, 1e6) + " Gbit/s",
-                    now.withMaxGbps(tenant, grown(obstacle, 1e6).doubleValue()));
+        double enough = Math.max(obstacle.wanted(), obstacle.capacity()) * (obstacle.contended() ? HEADROOM : 1);
+        double halfway = Math.sqrt(obstacle.capacity() * enough);
+        if (obstacle.contended() && halfway > 0 && enough > DISTINCT * halfway) {
+            sizes.add(enlargement(obstacle, halfway, estate));
         }
-        throw new InvalidInputException(obstacle.name(), "is not a quota of cores or bandwidth.");
+        sizes.add(enlargement(obstacle, enough, estate));
+        return sizes.stream().filter(remedy -> remedy.canBeMade(now)).toList();
     }
 
-    private static String span(Obstacle obstacle, double unit) {
-        return " from "
-                + BigDecimal.valueOf(obstacle.capacity() / unit)
-                        .stripTrailingZeros()
-                        .toPlainString() + " to " + grown(obstacle, unit).toPlainString();
+    static Remedy together(List<Remedy> all) {
+        return new Remedy(
+                "Make these changes together. "
+                        + all.stream().map(Remedy::description).collect(Collectors.joining(". ")),
+                now -> {
+                    ReportScenario edited = now;
+                    for (Remedy one : all) {
+                        edited = one.edit().apply(edited);
+                    }
+                    return edited;
+                });
     }
 
-    private static BigDecimal grown(Obstacle obstacle, double unit) {
-        return BigDecimal.valueOf(
-                        Math.max(LINK_AND_QUOTA_GROWTH * obstacle.capacity(), (double) obstacle.needed()) / unit)
+    /** A change past the topology's limits is no advice. */
+    private boolean canBeMade(ReportScenario now) {
+        try {
+            return !edit.apply(now).equals(now);
+        } catch (InvalidInputException pastALimit) {
+            return false;
+        }
+    }
+
+    private static Remedy enlargement(Obstacle obstacle, double size, Estate estate) {
+        double to = BigDecimal.valueOf(size)
                 .round(new MathContext(3, RoundingMode.UP))
-                .stripTrailingZeros();
+                .doubleValue();
+        return switch (obstacle.kind()) {
+            case SITE, GUARANTEES -> largerSite(estate.site(estate.siteIndex(obstacle.name())), size);
+            case LINK -> fasterLink(obstacle, to);
+            case CORE_QUOTA -> higherLimit(obstacle, "max_cores", to);
+            case BANDWIDTH_QUOTA -> higherLimit(obstacle, "max_gbps", to);
+            case DAILY_BUDGET -> higherLimit(obstacle, "max_daily_usd", to);
+            case MONTHLY_BUDGET -> higherLimit(obstacle, "max_monthly_usd", to);
+        };
+    }
+
+    private static Remedy largerSite(Site site, double cores) {
+        int servers = Math.max(site.servers() + 1, (int) Math.ceil(cores / site.coresPerServer()));
+        return new Remedy(
+                "Enlarge the site " + site.name() + span(site.servers(), servers) + " servers",
+                now -> now.withServers(site.name(), servers));
+    }
+
+    private static Remedy fasterLink(Obstacle link, double gbps) {
+        String[] ends = link.name().split(Obstacle.BOTH_WAYS, -1);
+        return new Remedy(
+                "Speed up the link between " + ends[0] + " and " + ends[1] + span(link.capacity(), gbps) + " Gbit/s",
+                now -> now.withGbps(ends[0], ends[1], gbps));
+    }
+
+    private static Remedy higherLimit(Obstacle limit, String field, double to) {
+        return new Remedy(
+                "Raise the " + field + " of the tenant " + limit.name() + span(limit.capacity(), to),
+                now -> now.withLimit(limit.name(), field, to));
+    }
+
+    /** Each tenant is left that share of the most that it used of its guarantee. */
+    private static void addLowerGuarantees(List<Remedy> sizes, Obstacle obstacle, Estate estate, double share) {
+        String site = obstacle.name();
+        Map<String, Double> lowered = new TreeMap<>();
+        List<String> changes = new ArrayList<>();
+        obstacle.peakUse().forEach((tenant, peak) -> {
+            double from =
+                    requireNonNull(estate.rulesOf(tenant).guaranteedCores().get(site));
+            double to = Math.ceil(share * Math.min(from, peak));
+            if (to < from) {
+                lowered.put(tenant, to);
+                changes.add("the tenant " + tenant + span(from, to));
+            }
+        });
+        if (!lowered.isEmpty()) {
+            sizes.add(new Remedy(
+                    "Lower the guaranteed_cores at " + site + " of " + String.join(", and of ", changes), now -> {
+                        ReportScenario edited = now;
+                        for (var tenant : lowered.entrySet()) {
+                            edited = edited.withGuarantee(tenant.getKey(), site, tenant.getValue());
+                        }
+                        return edited;
+                    }));
+        }
+    }
+
+    private static String span(double from, double to) {
+        return " from " + plain(from) + " to " + plain(to);
+    }
+
+    private static String plain(double number) {
+        return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
     }
 }

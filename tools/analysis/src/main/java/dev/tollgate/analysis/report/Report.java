@@ -15,22 +15,31 @@ import org.jspecify.annotations.Nullable;
  * The page's data. The first run is the one under study.
  *
  * @param title such as the trace's name
- * @param baseline the name of the run that stands for today
- * @param changes those that help the first run most, the best first
+ * @param tracesPerMonth null if the trace says too little of a month
+ * @param baseline the name of the run that stands for today, or null if none does
  * @param trial the first run on the part of the trace that the changes and settings were tried on
  * @param bound null if the runs differ in their estates
  */
 public record Report(
         String title,
         Periods periods,
+        @Nullable Double tracesPerMonth,
         List<Recording.Run> runs,
-        String baseline,
+        @Nullable String baseline,
         Trial trial,
-        List<Change> changes,
+        Changes changes,
         List<Setting> tradeOff,
         @Nullable Bound bound) {
-    /** A replay, and for how much time its queries stand. */
-    public record Trial(ReplaySummary summary, double spanS) {}
+    /** A replay, and for what share of the trace's time its queries stand. */
+    public record Trial(ReplaySummary summary, double share) {}
+
+    /**
+     * What would help the first run.
+     *
+     * @param best the best first
+     * @param tooShortForWait whether a wait might help, but was not tried
+     */
+    public record Changes(List<Change> best, List<String> tried, boolean tooShortForWait) {}
 
     /** The first run again, with one change. */
     public record Change(String description, ReplaySummary summary) {}

@@ -1,6 +1,8 @@
 package dev.tollgate.analysis.report;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.analysis.advice.Copying;
+import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
@@ -16,6 +18,7 @@ import dev.tollgate.replay.ReplaySummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,30 +28,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog if given, it says where the inputs can be read, and its copies' feeds take from the links
  * @param maxWaitS if given, every query waits so long for room
+ * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
  */
 public record ReportScenario(
         Topology topology,
         ReplayOptions options,
         @Nullable Catalog catalog,
-        @Nullable Double maxWaitS) {
+        @Nullable Double maxWaitS,
+        double leastWaitS) {
+    /** A max_wait_s of 0 would stand for the tenant's default. */
+    private static final double NO_WAIT_S = 0.001;
+
+    private static final String GUARANTEED = "guaranteed_cores";
+    private static final List<String> SHARED_BY_OTHERS =
+            List.of("max_cores", "max_gbps", "max_daily_usd", "max_monthly_usd", GUARANTEED);
+
     public static ReportScenario of(Topology topology, ReplayOptions options) {
-        return new ReportScenario(topology, options, null, null);
+        return new ReportScenario(topology, options, null, null, 0);
     }
 
     public ReportScenario withTopology(Topology other) {
-        return new ReportScenario(other, options, catalog, maxWaitS);
+        return new ReportScenario(other, options, catalog, maxWaitS, leastWaitS);
     }
 
     public ReportScenario withOptions(ReplayOptions other) {
-        return new ReportScenario(topology, other, catalog, maxWaitS);
+        return new ReportScenario(topology, other, catalog, maxWaitS, leastWaitS);
     }
 
     public ReportScenario withCatalog(Catalog other) {
-        return new ReportScenario(topology, options, other, maxWaitS);
+        return new ReportScenario(topology, options, other, maxWaitS, leastWaitS);
     }
 
     public ReportScenario withMaxWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, seconds);
+        return new ReportScenario(topology, options, catalog, seconds, leastWaitS);
+    }
+
+    ReportScenario withLeastWaitS(double seconds) {
+        return new ReportScenario(topology, options, catalog, maxWaitS, seconds);
     }
 
     public ReportScenario withServers(String name, int servers) {
@@ -69,12 +85,16 @@ public record ReportScenario(
         return withTopology(new Topology(topology.sites(), links, topology.tenants(), topology.admissionUsd()));
     }
 
-    public ReportScenario withMaxCores(String tenant, double cores) {
-        return withLimit(tenant, limit -> limit.withMaxCores(cores));
+    /** Sets one field of a tenant's limits, by its name in the topology. */
+    public ReportScenario withLimit(String tenant, String field, double value) {
+        return withLimits(tenant, field, limits -> limits.put(field, value));
     }
 
-    public ReportScenario withMaxGbps(String tenant, double gbps) {
-        return withLimit(tenant, limit -> limit.withMaxGbps(gbps));
+    ReportScenario withGuarantee(String tenant, String site, double cores) {
+        return withLimits(
+                tenant,
+                GUARANTEED,
+                limits -> limits.withObjectProperty(GUARANTEED).put(site, cores));
     }
 
     /** What the feeds of the catalog's copies cost. */
@@ -83,24 +103,46 @@ public record ReportScenario(
     }
 
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
-        Iterable<TraceLine> lines = () -> trace.stream().map(this::applyTo).iterator();
+        Estate estate = Estate.of(topology);
+        double endS = trace.get(trace.size() - 1).atS();
+        Iterable<TraceLine> lines = () -> trace.stream()
+                .map(line -> catalog == null ? line : Copying.applyTo(line, catalog))
+                .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
+                .iterator();
         return Replay.run(catalog == null ? topology : Copying.lessFeeds(topology, catalog), lines, options, observer);
     }
 
-    private TraceLine applyTo(TraceLine line) {
-        TraceLine placed = catalog == null ? line : Copying.applyTo(line, catalog);
-        return maxWaitS == null
-                ? placed
-                : new TraceLine(line.atS(), line.runsS(), placed.query().withMaxWaitS(maxWaitS));
+    private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
+        double ownS = rules.maxWaitS(line.query());
+        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
+        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS)));
     }
 
-    private ReportScenario withLimit(String tenant, UnaryOperator<TenantLimit> edit) {
+    private ReportScenario withLimits(String tenant, String field, Consumer<ObjectNode> edit) {
+        TenantLimit old = Estate.of(topology).rulesOf(tenant);
+        ObjectNode fields = Json.STRICT.valueToTree(old);
         List<TenantLimit> limits = new ArrayList<>(topology.tenants());
-        if (limits.stream().noneMatch(limit -> limit.name().equals(tenant))) {
-            limits.add(new TenantLimit(tenant, null, null, null));
+        int place = limits.indexOf(old);
+        if (place < 0 || !old.name().equals(tenant)) {
+            checkSharesOnly(field, fields, tenant);
+            place = limits.size();
+            limits.add(old);
         }
-        limits.replaceAll(limit -> limit.name().equals(tenant) ? edit.apply(limit) : limit);
+        edit.accept(fields.put("name", tenant));
+        limits.set(place, Json.parse(Json.bytes(fields), TenantLimit.class));
         return withTopology(new Topology(topology.sites(), topology.links(), limits, topology.admissionUsd()));
+    }
+
+    /** A tenant that gets an entry of its own keeps the rules of {@code *}, but cannot take its part of what they share. */
+    private static void checkSharesOnly(String edited, ObjectNode others, String tenant) {
+        for (String field : SHARED_BY_OTHERS) {
+            if (!field.equals(edited) && others.hasNonNull(field)) {
+                throw new InvalidInputException(
+                        "",
+                        "The tenant '" + tenant + "' shares the " + field + " of *, and would leave it. Edit * instead,"
+                                + " or list the tenant with all its limits in a file for --edited.");
+            }
+        }
     }
 
     private static <T> List<T> edited(List<T> all, Predicate<T> wanted, UnaryOperator<T> edit, String ifAbsent) {

@@ -4,15 +4,16 @@
 /** @typedef {{queries: number, refused: number, value: number, refused_value: number, usd: number}} Count */
 /** @typedef {{name: string, link: boolean, capacity: number, fills: number[], prices: number[]}} Track */
 /** @typedef {{name: string, kind: string, capacity: number, refused: number, blame: number, needed: number}} Obstacle */
-/** @typedef {{name: string, color: string, summary: any, upkeep_usd_per_day: number, reasons: any[], obstacles: Obstacle[], periods: Count[], sizes: Object<string, Count>, tenants: Object<string, Count>[], tracks: Track[]}} Run */
+/** @typedef {{name: string, color: string, summary: any, upkeep_usd_per_day: number, admitted_after_end: number, causes: any[], obstacles: Obstacle[], periods: Count[], sizes: Object<string, Count>, tenants: Object<string, Count>[], tracks: Track[]}} Run */
 
 /** @type {(id: string) => any} */
 const byId = (id) => document.getElementById(id);
 
-/** @type {{title: string, periods: Periods, runs: Run[], baseline: string, trial: any, changes: any[], trade_off: any[], bound?: any}} */
+/** @type {{title: string, periods: Periods, traces_per_month?: number, runs: Run[], baseline?: string, trial: any, changes: any, trade_off: any[], bound?: any}} */
 const {
   title,
   periods,
+  traces_per_month: tracesPerMonth,
   runs,
   baseline,
   trial,
@@ -24,35 +25,64 @@ for (const [index, run] of runs.entries()) run.color = `var(--run-${index % 6})`
 const [subject] = runs;
 const today = runs.find((run) => run.name === baseline) ?? subject;
 
-/** A shorter trace says nothing of a month, so its bill is given as it is. */
-const MONTHLY = periods.span_s >= 60;
-const BILL_DAYS = MONTHLY ? 30 : periods.span_s / 86400;
-const BILL_TERM = MONTHLY ? "a month" : "for the trace";
+const IS_WHAT_IF = baseline === "as it is";
 
-const REASONS = {
+/** In percent of the queries, of their value and of their work. @type {((summary: any) => number)[]} */
+const [queriesRefused, valueRefused, workDone] = [
+  ({ queries, admitted }) => (100 * (queries - admitted)) / queries,
+  (summary) => summary.refused_percent,
+  (summary) => summary.work_percent,
+];
+
+const BILL_DAYS = tracesPerMonth ? 30 : periods.span_s / 86400;
+const BILL_TERM = tracesPerMonth ? "a month" : "over the trace";
+
+const CAUSES = {
   congested: "It fitted, but would have crowded out more than it is worth",
   no_capacity: "There was no room at that moment",
-  never_fits: "It is too large even for an idle estate",
+  never_fits: "It cannot be placed even on an idle estate",
+  guaranteed_cores: "The cores that it needed stood idle, guaranteed to other tenants",
   over_quota: "Its tenant's quota was too small or used up",
-  over_budget: "Moving its data would cost more than its max_usd",
-  unreachable: "A site that it needs did not answer",
+  max_lease_s: "Its lease_s is longer than its tenant's max_lease_s",
+  budget: "Its tenant's budget for transfers was too small or spent",
+  max_query_usd: "Moving its data would cost more than its tenant's max_query_usd",
+  max_usd: "Moving its data would cost more than its max_usd",
+  unreachable: "A site, link or cell that it needs did not answer in time",
+};
+
+const cores = (amount) => `${number(amount)} cores`;
+const gbps = (amount) => `${number(amount)} Gbit/s`;
+
+/** What each kind of obstacle is called, and how its amounts are written. @type {Object<string, [string, Format]>} */
+const KINDS = {
+  SITE: ["site", cores],
+  LINK: ["link", gbps],
+  CORE_QUOTA: ["quota of cores of", cores],
+  BANDWIDTH_QUOTA: ["quota of bandwidth of", gbps],
+  DAILY_BUDGET: ["daily budget of", dollars],
+  MONTHLY_BUDGET: ["monthly budget of", dollars],
+  GUARANTEES: ["guaranteed cores at", cores],
 };
 
 /** A summary is the run's own, or else that of a trial of a change. @type {(summary: any, run: Run) => number} */
 function bill(summary, run) {
-  const spanS = summary === run.summary ? periods.span_s : trial.span_s;
-  return (MONTHLY ? (summary.usd * 86400 * 30) / spanS : summary.usd) + BILL_DAYS * run.upkeep_usd_per_day;
+  const share = summary === run.summary ? 1 : trial.share;
+  return (summary.usd / share) * (tracesPerMonth ?? 1) + BILL_DAYS * run.upkeep_usd_per_day;
 }
 
+const VALUES_MATTER = runs.some((run) => percent(queriesRefused(run.summary)) !== percent(valueRefused(run.summary)));
+
+/** @type {(summary: any) => string} */
+const delays = ({ delayed, queries, mean_delay_s: meanS }) =>
+  `${percent((100 * delayed) / queries)} of queries wait over 2 s, for ${number(meanS)} s on average.`;
+
 /** @type {(obstacle: {name: string, kind: string}) => string} */
-function placeName({ name, kind }) {
-  if (kind === "QUOTA") return `quota ${name}`;
-  return kind === "LINK" ? `link ${name.replace("<>", " – ")}` : `site ${name}`;
-}
+const placeName = ({ name, kind }) => `${KINDS[kind][0]} ${kind === "LINK" ? name.replace("<>", " – ") : name}`;
 
 /** @type {(run: Run) => string} */
 function runTitle(run) {
-  if (!bound) return run === subject ? "Edited" : "As it is";
+  if (run === rival && run !== today) return `Best with no admission (“${run.name}”)`;
+  if (IS_WHAT_IF) return run === subject ? "Edited" : "As it is";
   if (run.name === "tollgate") return "With Tollgate";
   return run === today ? `Today (“${run.name}”)` : `With “${run.name}”`;
 }
@@ -62,16 +92,16 @@ function showAnswer() {
   const span = clock(periods, periods.span_s);
   document.title = `Tollgate replay: ${title}`;
   byId("about").textContent =
-    `Tollgate replay of ${title}: ${number(subject.summary.queries)} queries over ${span}, on ${sites} sites`;
+    `Tollgate replay of ${title}: ${number(subject.summary.queries)} queries over ${span}, on ${sites} ${sites === 1 ? "site" : "sites"}`;
   const [now, then] = [today, subject].map((run) => run.summary);
   const saved = bill(now, today) - bill(then, subject);
   const money =
-    Math.abs(saved) < 0.005
+    Math.abs(saved) < 1e-6
       ? "at the same bill"
       : `for ${dollars(Math.abs(saved))} ${saved > 0 ? "less" : "more"} ${BILL_TERM}`;
-  const refuses = `${runTitle(subject)}, ${percent(then.refused_percent)} of queries are refused`;
+  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused`;
   byId("headline").textContent =
-    today === subject ? `${refuses}.` : `${refuses}, against ${percent(now.refused_percent)} today, ${money}.`;
+    today === subject ? `${refusals}.` : `${refusals}, against ${percent(queriesRefused(now))} today, ${money}.`;
 
   const figure = (value, label) => html("p", {}, html("b", {}, value), label);
   byId("answer").append(
@@ -80,31 +110,44 @@ function showAnswer() {
         "div",
         { class: "card", style: `border-top-color:${run.color}` },
         html("h2", {}, runTitle(run)),
-        figure(percent(run.summary.refused_percent), "refused"),
-        figure(percent(run.summary.work_percent), "of the work done"),
+        figure(percent(queriesRefused(run.summary)), "of queries refused"),
+        VALUES_MATTER ? figure(percent(valueRefused(run.summary)), "of the value refused") : "",
+        figure(percent(workDone(run.summary)), "of the work done"),
         figure(dollars(bill(run.summary, run)), `for transfers ${BILL_TERM}`),
       ),
     ),
   );
   byId("caveat").textContent = [
-    bound && today !== subject ? `Today's way of running is taken to be “${today.name}”. ${explain(today.name)}` : "",
-    "Each query counts by its value, and work is cores times running time.",
-    MONTHLY ? `A month is 30 days of traffic like these ${span}.` : "",
+    !IS_WHAT_IF && today !== subject
+      ? `Today's way of running is taken to be “${today.name}”. ${explain(today.name)}`
+      : "",
+    "Work is cores times running time.",
+    tracesPerMonth
+      ? `A month is 30 days of traffic like these ${span}.`
+      : "The trace is too short or too uneven to say what a month costs.",
+    then.delayed ? `${runTitle(subject)}, ${delays(then)}` : "",
+    subject.admitted_after_end
+      ? `${number(subject.admitted_after_end)} got in only once the traffic had stopped. If it went on, as many more might be refused.`
+      : "",
   ].join(" ");
 }
 
 function showReasons() {
-  const refused = subject.summary.queries - subject.summary.admitted;
+  const refused = sum(subject.causes.map((cause) => cause.refused));
   if (!refused) {
-    byId("reasons").append(html("p", {}, "None is refused."));
+    byId("reasons").append(html("p", {}, `None is refused.`));
     return;
   }
-  const items = subject.reasons.map(({ name, refused: count, example }) =>
+  const items = subject.causes.map(({ name, refused: count, reason, example }) =>
     html(
       "li",
       {},
-      html("b", {}, `${percent((100 * count) / refused)}: ${REASONS[name] ?? name}.`),
-      html("p", { class: "note" }, `${number(count)} refused as ${name}. The first was told: ${example}`),
+      html("b", {}, `${percent((100 * count) / refused)}: ${CAUSES[name] ?? name}.`),
+      html(
+        "p",
+        { class: "note" },
+        `${number(count)} of ${number(refused)}.${reason ? ` The first was told “${reason}: ${example}”` : ""}`,
+      ),
     ),
   );
   const worst = subject.obstacles.slice(0, 3).map((one) => `the ${placeName(one)}`);
@@ -114,38 +157,57 @@ function showReasons() {
   );
 }
 
-function showChanges() {
+/** @type {(summary: any) => string} */
+function effect(summary) {
   const now = trial.summary;
-  const sample = now.queries < subject.summary.queries ? `, on ${number(now.queries)} of the queries` : "";
-  const items = changes.map(({ description, summary }) => {
-    const more = bill(summary, subject) - bill(now, subject);
-    const money = Math.abs(more) < 0.005 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
-    const effect = `Refusals fall from ${percent(now.refused_percent)} to ${percent(summary.refused_percent)}, and ${percent(summary.work_percent)} of the work is done. Transfers cost ${money} ${BILL_TERM}.`;
-    return html("li", {}, html("b", {}, `${description}.`), html("p", { class: "note" }, effect));
-  });
-  const blame = (obstacles) => sum(obstacles.map((one) => one.blame));
-  const onLinks = blame(subject.obstacles.filter((one) => one.kind === "LINK")) / blame(subject.obstacles);
-  const none =
-    now.refused_percent > 0
-      ? "No larger site, link or quota, and no wait, cut refusals in a replay."
-      : "Nothing is needed.";
-  byId("changes").append(
-    items.length ? html("ol", {}, ...items) : html("p", {}, none),
-    items.length
-      ? html(
-          "p",
-          { class: "note" },
-          `Each was replayed alone${sample}. The cost of more servers or bandwidth is not counted.`,
-        )
-      : "",
-    onLinks > 0.25
-      ? html(
-          "p",
-          {},
-          `Links are behind ${percent(100 * onLinks)} of the refusals, so copies of the busiest tables may help more still. “tollgate advise” finds them.`,
-        )
-      : "",
-  );
+  const shift = (figure) => `from ${percent(figure(now))} to ${percent(figure(summary))}`;
+  const ofValue = VALUES_MATTER ? `, and ${shift(valueRefused)} of the value` : "";
+  const more = bill(summary, subject) - bill(now, subject);
+  const money = Math.abs(more) < 1e-6 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
+  return [
+    `Refusals go ${shift(queriesRefused)} of queries${ofValue}.`,
+    `Work done goes ${shift(workDone)}.`,
+    `Transfers cost ${money} ${BILL_TERM}.`,
+    summary.delayed ? delays(summary) : "",
+  ].join(" ");
+}
+
+function showChanges() {
+  const note = (text) => html("p", { class: "note" }, text);
+  const section = byId("changes");
+  if (changes.best.length) {
+    const sample = trial.share < 1 ? `, on ${number(trial.summary.queries)} of the queries` : "";
+    const items = changes.best.map((one) =>
+      html("li", {}, html("b", {}, `${one.description}.`), note(effect(one.summary))),
+    );
+    section.append(
+      html("ol", {}, ...items),
+      note(`Each was replayed alone${sample}. The cost of more servers or bandwidth is not counted.`),
+    );
+  } else if (changes.tried.length) {
+    const items = changes.tried.map((description) => html("li", { class: "note" }, `${description}.`));
+    section.append(
+      html("p", {}, `These were tried, and none cut the refused value by more than chance:`),
+      html("ul", {}, ...items),
+    );
+  } else {
+    section.append(
+      html(
+        "p",
+        {},
+        subject.causes.length
+          ? `No change was tried. See the causes of the ${MISSES.toLowerCase()}.`
+          : "Nothing is needed.",
+      ),
+    );
+  }
+  if (changes.too_short_for_wait) section.append(note("The trace is too short to show whether waiting would help."));
+  const links = subject.obstacles.filter((one) => one.kind === "LINK");
+  const onLinks = sum(links.map((one) => one.blame)) / sum(subject.periods.map((one) => one.refused_value));
+  if (onLinks > 0.25) {
+    const text = `Links are behind ${percent(100 * onLinks)} of the refused value, so copies of the busiest tables may help. “tollgate advise” finds them.`;
+    section.append(html("p", {}, text));
+  }
 }
 
 function showTradeOff() {
@@ -153,24 +215,25 @@ function showTradeOff() {
   const point = (label, summary, run) => ({
     label,
     x: bill(summary, run),
-    y: summary.refused_percent,
+    y: valueRefused(summary),
     color: run.color,
   });
   const curve = tradeOff.map(({ admission_usd: usd, summary }) => point(`$${number(usd)}`, summary, subject));
-  const marks = [...new Set([subject, today])].map((run) =>
-    point(run === subject ? "as set" : "today", run === subject ? trial.summary : run.summary, run),
-  );
-  byId("trade-off").replaceChildren(scatter(`Refused, by the transfer bill ${BILL_TERM}`, curve, marks));
+  const marks = [point("as set", trial.summary, subject)];
+  // Today's run is of the whole trace, so it cannot stand among trials on slices.
+  if (today !== subject && trial.share === 1) marks.push(point("today", today.summary, today));
+  if (rival && rival !== today && trial.share === 1) marks.push(point(rival.name, rival.summary, rival));
+  byId("trade-off").replaceChildren(scatter(`Value refused, by the transfer bill ${BILL_TERM}`, curve, marks));
   const row = (name, summary) => [
     name,
-    percent(summary.refused_percent),
-    percent(summary.work_percent),
+    percent(valueRefused(summary)),
+    percent(workDone(summary)),
     dollars(bill(summary, subject)),
   ];
   byId("settings").replaceChildren(
     table(
       "Settings of admission_usd",
-      ["admission_usd", "Refused", "Work done", `Bill ${BILL_TERM}`],
+      ["admission_usd", "Value refused", "Work done", `Bill ${BILL_TERM}`],
       [...tradeOff.map((one) => row(number(one.admission_usd), one.summary)), row("as set", trial.summary)],
     ),
   );
@@ -189,5 +252,5 @@ const explain = (name) =>
     edited: "Tollgate, on the estate with your changes.",
     "as it is": "Tollgate, on the estate without them.",
     hindsight:
-      "No scheduler refuses less, even one that knows every query's real running time and ignores the bill. The gap runs from cheapest to this.",
+      "No scheduler refuses less value, even one that knows every query's real running time and ignores the bill. The gap runs from cheapest to this.",
   })[name] ?? "A variant of Tollgate's prices.";

@@ -50,7 +50,7 @@ const columnWidth = () => document.getElementById("sizes").clientWidth;
 const percent = (value) => `${value > 99.9 && value < 100 ? ">99.9" : number(value)}%`;
 
 /** @type {Format} */
-const dollars = (value) => `$${value > 0 && value < 100 ? value.toFixed(2) : number(Number(value.toPrecision(3)))}`;
+const dollars = (value) => `$${value >= 0.01 && value < 100 ? value.toFixed(2) : number(Number(value.toPrecision(3)))}`;
 
 /** The unit that suits a span of time, with its seconds. @type {(spanS: number) => [string, number]} */
 const timeUnit = (spanS) =>

@@ -6,11 +6,12 @@ const MOST_ROWS = 12;
 const MOST_TRACKS = 24;
 
 function showPolicies() {
-  const worst = most(runs.map((run) => run.summary.refused_percent));
+  const worst = most(runs.map((run) => valueRefused(run.summary)));
   const cheapest = runs.find((run) => run.name === "cheapest")?.summary.refused_percent;
   const gap = cheapest - bound?.refused_percent;
   const heads = [
     "Run",
+    ...(VALUES_MATTER ? ["Queries refused"] : []),
     "Value refused",
     "Work admitted",
     "Largest 1% admitted",
@@ -20,18 +21,18 @@ function showPolicies() {
   ];
   const rows = runs.map(({ name, color, summary }, index) => [
     key(name, color),
-    bar(percent(summary.refused_percent), summary.refused_percent / worst, color),
-    percent(summary.work_percent),
+    ...(VALUES_MATTER ? [percent(queriesRefused(summary))] : []),
+    bar(percent(valueRefused(summary)), valueRefused(summary) / worst, color),
+    percent(workDone(summary)),
     percent(summary.largest_admitted_percent),
     dollars(bill(summary, runs[index])),
-    `${summary.median_wait_s.toFixed(2)} s`,
-    `${summary.p99_wait_s.toFixed(2)} s`,
+    ...[summary.median_wait_s, summary.p99_wait_s].map((waitS) => `${waitS.toFixed(2)} s`),
     ...(gap > 1e-6 ? [`${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%`] : []),
   ]);
   if (gap > 1e-6) heads.push("Gap closed");
   if (bound) {
     const least = bar(`≥ ${percent(bound.refused_percent)}`, bound.refused_percent / worst, INK);
-    rows.push([key("hindsight", INK), least, ...Array(heads.length - 2).fill("")]);
+    rows.push([key("hindsight", INK), ...heads.slice(1).map((head) => (head === "Value refused" ? least : ""))]);
   }
   byId("policies").append(table("The runs side by side", heads, rows));
   const names = [...runs.map((run) => run.name), ...(bound ? ["hindsight"] : [])];
@@ -44,14 +45,12 @@ function running(values) {
   return values.map((value) => (total += value));
 }
 
-/** In percent of all the sites' cores, or of all the links. @type {(run: Run, link: boolean) => (number | null)[]} */
+/** In percent of all the sites' cores, or of all the links. @type {(run: Run, link: boolean) => number[]} */
 function overallFills(run, link) {
   const tracks = run.tracks.filter((track) => track.link === link);
   const capacity = sum(tracks.map((track) => track.capacity)) || 1;
-  return run.periods.map((_, period) =>
-    run.tracks[0].fills[period] === null
-      ? null
-      : (100 * sum(tracks.map((track) => track.capacity * track.fills[period]))) / capacity,
+  return run.periods.map(
+    (_, period) => (100 * sum(tracks.map((track) => track.capacity * track.fills[period]))) / capacity,
   );
 }
 
@@ -59,22 +58,22 @@ function showPlots() {
   const each = (values) => runs.map((run) => ({ name: run.name, color: run.color, values: values(run) }));
   const perMinute = (count) => (60 * count) / periods.length_s;
   const offered = { name: "offered", color: GREY, values: subject.periods.map((one) => perMinute(one.queries)) };
-  const admitted = each((run) => run.periods.map((one) => perMinute(one.queries - one.refused)));
+  const served = each((run) => run.periods.map((one) => perMinute(one.queries - one.refused)));
   const refused = each((run) =>
     run.periods.map((one) => (one.queries ? (100 * one.refused_value) / (one.value || 1) : null)),
   );
-  byId("legend").replaceChildren(...[...admitted, offered].map((one) => key(one.name, one.color)));
+  byId("legend").replaceChildren(...[...served, offered].map((one) => key(one.name, one.color)));
   byId("plots").replaceChildren(
-    plot("Queries admitted a minute", periods, [...admitted, offered], number),
+    plot("Queries admitted a minute", periods, [...served, offered], number),
     plot("Share of the arriving value that is refused", periods, refused, percent),
     plot(
-      "Value refused so far",
+      `Value refused so far`,
       periods,
       each((run) => running(run.periods.map((one) => one.refused_value))),
       number,
     ),
     plot(
-      "Transfer bill so far",
+      "Queries' transfer bill so far",
       periods,
       each((run) => running(run.periods.map((one) => one.usd))),
       dollars,
@@ -94,24 +93,29 @@ function showPlots() {
   );
 }
 
-/** @type {(values: (number | null)[]) => number} */
-const mean = (values) => sum(values) / (values.filter((value) => value !== null).length || 1);
+/** @type {(values: number[]) => number} */
+const mean = (values) => sum(values) / values.length;
 
 /** What the refusals name, and then what else hindsight would pay for. */
 function showEnlargements() {
   const sorted = (name) => name.split("<>").sort().join("<>");
-  const priced = (bound?.enlargements ?? []).map(({ name, capacity, unit, value_per_percent: gain }) =>
-    unit === "cores"
-      ? { name, kind: "COMPUTE", capacity: 1e3 * capacity, gain }
-      : { name, kind: "LINK", capacity: 1e6 * capacity, gain },
-  );
-  const among = (all, one) => all.find((other) => sorted(other.name) === sorted(one.name));
+  // Less than a hundredth of a typical query is what is left of the search for the bound.
+  const notable = (one) => one.value_per_percent >= (0.01 * bound.offered_value) / bound.queries;
+  const priced = (bound?.enlargements ?? [])
+    .filter(notable)
+    .map(({ name, capacity, unit, value_per_percent: gain }) => ({
+      name,
+      kind: unit === "cores" ? "SITE" : "LINK",
+      capacity,
+      gain,
+    }));
+  const among = (all, one) => all.find((other) => other.kind === one.kind && sorted(other.name) === sorted(one.name));
   const named = subject.obstacles.slice(0, MOST_ROWS - 3);
   const shown = [...named, ...priced.filter((one) => !among(named, one))].slice(0, MOST_ROWS);
   const rows = shown.map((one) => {
-    const bandwidth = one.kind === "LINK" || one.name.startsWith("bandwidth:");
-    const amount = (count) => (bandwidth ? `${number(count / 1e6)} Gbit/s` : `${number(count / 1e3)} cores`);
-    const tracks = subject.tracks.filter((track) => sorted(track.name.replace(">", "<>")) === sorted(one.name));
+    const amount = KINDS[one.kind][1];
+    const plotted = one.kind === "SITE" || one.kind === "LINK" ? subject.tracks : [];
+    const tracks = plotted.filter((track) => sorted(track.name.replace(">", "<>")) === sorted(one.name));
     const refused = among(subject.obstacles, one)?.refused ?? 0;
     return [
       placeName(one),
@@ -123,19 +127,19 @@ function showEnlargements() {
     ];
   });
   const heads = ["Resource", "Refusals that name it", "Capacity", "Mean fill", "Largest need that never fits"];
-  const none = subject.reasons.length
-    ? "No refusal names a site, link or quota: see the reasons above."
-    : "Nothing: no query is refused.";
+  const none = subject.causes.length
+    ? `No site, link, quota or budget is behind the ${MISSES.toLowerCase()}: see the reasons above.`
+    : `Nothing: no query is refused.`;
   byId("enlarge").append(
     rows.length ? table("What to enlarge", bound ? [...heads, "Value for 1% more"] : heads, rows) : none,
   );
   byId("enlarge-note").textContent = rows.length
-    ? `${bound ? "The value is what hindsight would gain at today's size, so each further 1% gains less. " : ""}To test a change, use “tollgate what-if”.`
+    ? `A link's fill is that of its busier direction. ${bound ? "The value is what hindsight would gain at today's size, so each further 1% gains less. " : ""}To test a change, use “tollgate what-if”.`
     : "";
 }
 
 /** One row for each set of queries, given by its name and its count in each run. @type {(head: string, sets: [string, Count[]][]) => Element} */
-function refusalTable(head, sets) {
+function missTable(head, sets) {
   const share = (count) => count.refused / count.queries;
   const top = most(sets.flatMap(([, counts]) => counts.map(share))) || 1;
   const shaded = (count) =>
@@ -159,10 +163,10 @@ function refusalTable(head, sets) {
   );
 }
 
-function showRefusals() {
+function showMisses() {
   const sizeName = (power) => (power ? `${number(10 ** power)} to ${number(10 ** (power + 1))}` : "under 10");
   const sizes = Object.keys(subject.sizes).map((power) => [sizeName(+power), runs.map((run) => run.sizes[power])]);
-  byId("sizes").append(refusalTable("Size in core-seconds", sizes));
+  byId("sizes").append(missTable("Size in core-seconds", sizes));
 
   const tenants = subject.tenants
     .map((entry, index) => [Object.keys(entry)[0], runs.map((run) => Object.values(run.tenants[index])[0])])
@@ -175,7 +179,7 @@ function showRefusals() {
       runs.map((_, run) => ({ queries: together(run, "queries"), refused: together(run, "refused") })),
     ]);
   }
-  byId("tenants").append(refusalTable("Tenant, most refusals first", tenants));
+  byId("tenants").append(missTable(`Tenant, most ${MISSES.toLowerCase()} first`, tenants));
 }
 
 /** Darkens slowly at first, so that the last few percent stand out. @type {Scale} */
@@ -236,7 +240,7 @@ showReasons();
 showChanges();
 showPolicies();
 showEnlargements();
-showRefusals();
+showMisses();
 byId("policy").append(...runs.map((run) => html("option", {}, run.name)));
 for (const control of ["policy", "filter", "all"]) byId(control).addEventListener("input", showMaps);
 drawCharts();

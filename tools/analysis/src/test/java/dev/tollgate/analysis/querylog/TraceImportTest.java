@@ -8,7 +8,9 @@ import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.TraceLine;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +115,15 @@ class TraceImportTest {
     void aCountOfCoresIsNotTakenForSeconds(String title) throws IOException {
         String log = "start,duration_s," + title + ",cpu_ms,tables\n2026-03-17 09:00,120,64,7200000,hive.web.x\n";
         assertThat(read("a.csv", log).trace().get(0).query().cores()).isEqualTo(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16", "windows-1252"})
+    void theEncodingOfOneFileDoesNotSpoilAnother(String saved) throws IOException {
+        Path file = Files.writeString(folder.resolve("teams.csv"), "zoë", Charset.forName(saved));
+        try (BufferedReader text = TextFiles.open(file, Charset.forName("windows-1252"))) {
+            assertThat(text.readLine()).isEqualTo("zoë");
+        }
     }
 
     @Test

@@ -33,19 +33,28 @@ class ReportTest {
         Periods periods = Periods.of(trace);
         Recording recording = new Recording(
                 Estate.of(new Topology(List.of(new Site("a", "r", 1, 8)), List.of())), periods, ReplayObserver.NONE);
-        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of(), Map.of()), 2.5);
-        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 10);
+        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), 2.5);
+        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 10.5);
         recording.decided(
                 trace.get(1),
                 new Decision.Rejection("q", "congested", true, null, List.of(new Decision.Blocker("a", 1, 0)), ""),
                 13);
-        recording.sampled(10.2, holding(2000));
-        recording.sampled(10.7, holding(6000));
+        recording.sampled(10.2, priced(0.25));
+        recording.sampled(10.7, priced(0.75));
 
         Bound bound = new Bound(2, 4, 4, 0, 0, 1, List.of());
-        ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, Map.of(), 0, 0, 0);
+        ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, 0, 0, Map.of(), 0, 0, 0);
         List<Recording.Run> runs = List.of(recording.finish("p", summary, 0));
-        String html = new Report(MARKUP, periods, runs, "p", new Report.Trial(summary, 3), List.of(), List.of(), bound)
+        String html = new Report(
+                        MARKUP,
+                        periods,
+                        null,
+                        runs,
+                        "p",
+                        new Report.Trial(summary, 1),
+                        new Report.Changes(List.of(), List.of(), false),
+                        List.of(),
+                        bound)
                 .html();
 
         assertThat(html).doesNotContain("<img", "<!--", " src=\"", "innerHTML");
@@ -57,14 +66,13 @@ class ReportTest {
         assertThat(run.at("/periods/0/usd").asDouble()).isEqualTo(2.5);
         assertThat(run.at("/periods/2/refused_value").asDouble()).isEqualTo(3);
         assertThat(run.get("sizes").fieldNames()).toIterable().containsExactly("1", "3");
-        assertThat(run.at("/tracks/0/fills").toString()).isEqualTo("[0.5,null,null]");
+        assertThat(run.at("/tracks/0/fills").toString()).isEqualTo("[0.25,0.5,0.5]");
+        assertThat(run.at("/tracks/0/prices").toString()).isEqualTo("[0.5,null,null]");
         assertThat(run.at("/obstacles/0/refused").asInt()).isEqualTo(1);
     }
 
-    private static CapacityView holding(long millicores) {
+    private static CapacityView priced(double price) {
         return new CapacityView(
-                List.of(new CapacityView.ResourceView("a", 8000, 8000, millicores, 0, 0.1, "r", true)),
-                List.of(),
-                List.of());
+                List.of(new CapacityView.ResourceView("a", 8000, 8000, 0, 0, price, "r", true)), List.of(), List.of());
     }
 }

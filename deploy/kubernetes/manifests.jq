@@ -1,0 +1,111 @@
+# Makes the manifests. ./render gives it $image and two inputs: the kit's deployment.json, and each host's files in base64.
+
+def refuse(why): "render: \(why)\n" | halt_error(2);
+def repeated: group_by(.) | map(select(length > 1)[0]);
+def dns_label: ascii_downcase | gsub("[^a-z0-9]"; "-");
+
+def seats:
+  (.seats | map(.host) | repeated | select(length > 0)
+    | refuse("nodes share the hosts \(join(", ")). List a host for each node, and configure a new kit.")),
+  # A StatefulSet's name, with a hash after it, must fit in a label.
+  [.seats[] | . + .member + (.host | capture("^(?<service>[a-z][a-z0-9-]{0,51})\\.(?<namespace>[a-z0-9-]+)\\.svc(\\.|$)")
+    // refuse("the host \(.) is no Service's name. Use NAME.NAMESPACE.svc, with a NAME of up to 52 characters."))];
+
+def own_label: {"tollgate.dev/host": .service};
+def cell_replicas: {"tollgate.dev/role": "replica", "tollgate.dev/cell": .cell};
+def site_agents: {"tollgate.dev/role": "agent", "tollgate.dev/site": .site};
+def manifest(api; kind; name): {apiVersion: api, kind: kind, metadata: {name: name, namespace}};
+
+def secret($files): manifest("v1"; "Secret"; .service) + {data: $files[.host]};
+
+# A replica becomes ready only by talking to the others, so its name must resolve before that.
+def service: manifest("v1"; "Service"; .service) + {
+  spec: {clusterIP: "None", publishNotReadyAddresses: true, selector: own_label, ports: [{name: "https", port}]}};
+
+def apart(labels): {labelSelector: {matchLabels: labels}, topologyKey: "kubernetes.io/hostname"};
+def anti_affinity:
+  if .role == "replica" then {requiredDuringSchedulingIgnoredDuringExecution: [apart(cell_replicas)]}
+  elif .role == "agent" then
+    {preferredDuringSchedulingIgnoredDuringExecution: [{weight: 100, podAffinityTerm: apart(site_agents)}]}
+  else {} end;
+
+# A relay's folders that lie in no other. The operator makes a claim for each.
+def folder_claims:
+  .service as $service | .folders as $all | $all | unique_by(.path)
+  | map(select(.path as $path | all($all[]; .path as $other | $path | startswith($other + "/") | not)))
+  | map({path, claim: "\($service)-\(.name | dns_label)"})
+  | (map(.claim) | repeated | select(length > 0) | refuse("two folders would share the claim \(.[0]). Rename one.")), .;
+
+def probe(path): {httpGet: {scheme: "HTTPS", path: path, port}, timeoutSeconds: 5};
+
+def container($data_dir): {
+  name: "node",
+  image: $image,
+  # A replica deletes its founding ticket, which lies beside its configuration. A Secret is read-only.
+  command: ["sh", "-c", "ln -sf /etc/tollgate/* /run/tollgate/ && exec /opt/tollgate/bin/tollgate node --config \"$0\"",
+    "/run/tollgate/\(.name).json"],
+  resources: {requests: {cpu: "2", memory: "4Gi"}, limits: {memory: "4Gi"}},
+  securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: ["ALL"]}},
+  # A replica may take minutes to open a long history.
+  startupProbe: (probe("/live") + {periodSeconds: 2, failureThreshold: 900}),
+  livenessProbe: (probe("/live") + {periodSeconds: 10, failureThreshold: 6}),
+  # The disruption budgets count on it, so it must not lag.
+  readinessProbe: (probe("/health") + {periodSeconds: 2, failureThreshold: 1}),
+  volumeMounts: [
+    {name: "config", mountPath: "/etc/tollgate", readOnly: true},
+    {name: "run", mountPath: "/run/tollgate"},
+    {name: "tmp", mountPath: "/tmp"},
+    (select(.role == "replica") | {name: "data", mountPath: $data_dir}),
+    (folder_claims | to_entries[] | {name: "folder-\(.key)", mountPath: .value.path, readOnly: true})]};
+
+def pod($data_dir): {
+  metadata: {
+    labels: (own_label + {"tollgate.dev/role": .role, "tollgate.dev/cell": .cell, "tollgate.dev/site": .site}),
+    # A relay reads its folders' rules only at its start, so a change must make ./roll restart it.
+    annotations: {"tollgate.dev/folders": (.folders | tojson)}},
+  spec: {
+    nodeSelector: {"tollgate.dev/site": .site},
+    affinity: {podAntiAffinity: anti_affinity},
+    automountServiceAccountToken: false,
+    securityContext: {
+      runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: "OnRootMismatch", seccompProfile: {type: "RuntimeDefault"}},
+    containers: [container($data_dir)],
+    volumes: [
+      {name: "config", secret: {secretName: .service, defaultMode: 288}},
+      {name: "run", emptyDir: {}},
+      {name: "tmp", emptyDir: {}},
+      # Unless the claim is read-only, fsGroup would change the owner of every file in it.
+      (folder_claims | to_entries[]
+        | {name: "folder-\(.key)", persistentVolumeClaim: {claimName: .value.claim, readOnly: true}})]}};
+
+def stateful_set($data_dir): manifest("apps/v1"; "StatefulSet"; .service) + {
+  spec: {
+    serviceName: .service,
+    replicas: 1,
+    # Otherwise a new image would restart all of a cell's replicas at once. ./roll restarts them in turn.
+    updateStrategy: {type: "OnDelete"},
+    selector: {matchLabels: own_label},
+    template: pod($data_dir),
+    volumeClaimTemplates: [select(.role == "replica") | {
+      metadata: {name: "data"},
+      spec: {accessModes: ["ReadWriteOnce"], resources: {requests: {storage: "500Gi"}}}}]}};
+
+# One of a group at a time. maxUnavailable would not count a StatefulSet whose pod is gone, and so let a second go.
+def budget(name; labels; if_unready): (length - 1) as $least | .[0] | manifest("policy/v1"; "PodDisruptionBudget"; name) + {
+  spec: {minAvailable: $least, selector: {matchLabels: labels}, unhealthyPodEvictionPolicy: if_unready}};
+
+def budgets:
+  (map(select(.role == "replica")) | group_by(.cell)[]
+    | budget("cell-\(.cell | dns_label)-replicas"; cell_replicas; "IfHealthyBudget")),
+  (map(select(.role == "agent")) | group_by(.site)[]
+    | budget("site-\(.site | dns_label)-agents"; site_agents; "AlwaysAllow"));
+
+input | input as $files | .data_dir as $data_dir | (.exposure.folders // []) as $folders
+| seats
+| (map(.namespace) | unique | select(length > 1)
+    | refuse("the hosts are in the namespaces \(join(", ")). Use one, since a disruption budget sees no other.")),
+  ([budgets, (.[] | .site as $site | .folders = (if .role == "relay" then $folders | map(select(.site == $site)) else [] end)
+      | secret($files), service, stateful_set($data_dir))]
+    | (map("\(.kind) \(.metadata.name)") | repeated | select(length > 0)
+        | refuse("there would be two of \(.[0]). Give the cells, sites or hosts names that differ in more.")),
+      {apiVersion: "v1", kind: "List", items: .})

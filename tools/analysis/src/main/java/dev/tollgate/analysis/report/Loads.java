@@ -1,0 +1,109 @@
+package dev.tollgate.analysis.report;
+
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.TraceLine;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+
+/** By resource, what a replay's admitted queries reserve, and what all its queries would have needed. */
+final class Loads {
+    private static final long DAY_MS = 86_400_000;
+
+    private final Estate estate;
+    private final double originS;
+    private final Map<String, Load> held = new HashMap<>();
+    private final Map<String, Load> wanted = new HashMap<>();
+
+    Loads(Estate estate, double originS) {
+        this.estate = estate;
+        this.originS = originS;
+    }
+
+    void admitted(TraceLine line, Placement placement, double atS) {
+        Placement.Reserved needs = placement.reserved();
+        needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
+        needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
+        for (BillingPeriod period : BillingPeriod.values()) {
+            String budget = period.budgetName(tenantOf(line));
+            if (estate.resourceIndex(budget) != Estate.NONE) {
+                add(wanted, budget, line, atS, Math.round(placement.usd() * 1e6));
+            }
+        }
+        forEachHeld(line, placement, (load, amount) -> load.add(atS, atS + line.runsS(), amount));
+    }
+
+    void refused(TraceLine line, String resource, long needed, double atS) {
+        add(wanted, resource, line, atS, needed);
+    }
+
+    /** The millicores at a site that are guaranteed to others than the tenant, and that they do not use. */
+    long idleGuarantees(String site, String tenant, double atS) {
+        long idle = 0;
+        for (TenantLimit other : estate.topology().tenants()) {
+            Double cores = other.guaranteedCores().get(site);
+            if (cores != null && !other.name().equals(estate.rulesOf(tenant).name())) {
+                long used = load(held, Guarantees.ownPool(site, other.name())).at(atS);
+                idle += Math.max(0, Math.round(cores * 1e3) - used);
+            }
+        }
+        return idle;
+    }
+
+    long held(String resource, double atS) {
+        return load(held, resource).at(atS);
+    }
+
+    long peakHeld(String resource) {
+        return load(held, resource).peak();
+    }
+
+    long peakWanted(String resource) {
+        return load(wanted, resource).peak();
+    }
+
+    /** What a query holds until it ends: its cores at each site, and its part of its tenant's quotas. */
+    private void forEachHeld(TraceLine line, Placement placement, ObjLongConsumer<Load> each) {
+        String tenant = tenantOf(line);
+        placement.reserved().millicores().forEach((site, millicores) -> {
+            each.accept(load(held, site), millicores);
+            if (estate.hasGuarantees(site)) {
+                each.accept(load(held, Guarantees.ownPool(site, tenant)), millicores);
+            }
+        });
+        Placement.Reserved needs = placement.reserved();
+        each.accept(load(wanted, Resource.coreQuotaName(tenant)), sum(needs.millicores()));
+        each.accept(load(wanted, Resource.bandwidthQuotaName(tenant)), sum(needs.kbps()));
+    }
+
+    private String tenantOf(TraceLine line) {
+        return estate.rulesOf(line.query().tenant()).name();
+    }
+
+    private static long sum(Map<String, Long> amounts) {
+        return amounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void add(Map<String, Load> loads, String resource, TraceLine line, double atS, long amount) {
+        BillingPeriod period = BillingPeriod.of(resource);
+        load(loads, resource).add(atS, period == null ? atS + line.runsS() : endOf(period, atS), amount);
+    }
+
+    private double endOf(BillingPeriod period, double atS) {
+        long nowMs = Math.round((originS + atS) * 1e3);
+        long midnightMs = Math.floorDiv(nowMs, DAY_MS) * DAY_MS;
+        while (period.at(midnightMs) == period.at(nowMs)) {
+            midnightMs += DAY_MS;
+        }
+        return midnightMs / 1e3 - originS;
+    }
+
+    private static Load load(Map<String, Load> loads, String resource) {
+        return loads.computeIfAbsent(resource, name -> new Load());
+    }
+}

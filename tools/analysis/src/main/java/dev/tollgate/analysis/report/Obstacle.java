@@ -1,0 +1,44 @@
+package dev.tollgate.analysis.report;
+
+import java.util.Map;
+
+/**
+ * Something that stood in the way of queries. Amounts are in cores, Gbit/s or dollars.
+ *
+ * @param name a site, a tenant, or {@code a<>b} for both directions of a link
+ * @param blame the refused value. A rejection shares it equally among the resources that it names.
+ * @param needed the most that a query asked of it and could never have had, or else 0
+ * @param wanted the size at which all that it refused would have fitted beside all that it held
+ * @param contended whether it refused a query that would have fitted alone
+ * @param peakUse for guarantees, the most cores that each of their tenants held at the site
+ */
+record Obstacle(
+        Kind kind,
+        String name,
+        double capacity,
+        long refused,
+        double blame,
+        double needed,
+        double wanted,
+        boolean contended,
+        Map<String, Double> peakUse) {
+    static final String BOTH_WAYS = "<>";
+
+    enum Kind {
+        SITE(1e3),
+        LINK(1e6),
+        CORE_QUOTA(1e3),
+        BANDWIDTH_QUOTA(1e6),
+        DAILY_BUDGET(1e6),
+        MONTHLY_BUDGET(1e6),
+        /** The cores of a site that stand idle, since they are guaranteed to other tenants. */
+        GUARANTEES(1e3);
+
+        /** The ledger's units in one core, Gbit/s or dollar. */
+        final double scale;
+
+        Kind(double scale) {
+            this.scale = scale;
+        }
+    }
+}

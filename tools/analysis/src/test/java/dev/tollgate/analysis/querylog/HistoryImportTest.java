@@ -1,0 +1,107 @@
+package dev.tollgate.analysis.querylog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.tollgate.formats.TraceReader;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.model.TraceLine;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryImportTest {
+    private static final Instant START = Instant.parse("2026-03-17T09:00:00Z");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aResizedQueryIsOneQueryAtTheSizeThatItHeldLongest() throws IOException {
+        List<TraceLine> trace = trace(
+                admit(0, query("small", "t", 1)),
+                admit(1, query("other", "t", 3)),
+                release(2, "small"),
+                admit(2, query("large", "t", 50).withReplaces("small")),
+                reject(5, query("huge", "t", 900).withReplaces("large")),
+                release(6, "other"),
+                release(40, "large"),
+                admit(40, query("last", "t", 2).withReplaces("large")),
+                release(45, "last"),
+                release(50, "fromBefore"),
+                admit(50, query("itsRest", "t", 2).withReplaces("fromBefore")),
+                reject(60, query("refused", "t", 7)));
+        assertThat(trace)
+                .extracting(
+                        line -> line.query().id(),
+                        TraceLine::atS,
+                        TraceLine::runsS,
+                        line -> line.query().cores())
+                .containsExactly(
+                        tuple("small", 0.0, 45.0, 50.0),
+                        tuple("other", 1.0, 5.0, 3.0),
+                        tuple("refused", 60.0, 10.0, 7.0));
+    }
+
+    @Test
+    void aSparkStatementKeepsItsReadsThoughItsRestOnlyFetches() throws IOException {
+        Map<String, String> spark = Map.of("engine", "spark");
+        List<TraceLine> trace = trace(
+                admit(0, query("scan", "orders#0", 4).withLabels(spark)),
+                release(1, "scan"),
+                admit(1, query("rest", "output#0", 0).withLabels(spark).withReplaces("scan")));
+        assertThat(trace)
+                .extracting(line -> line.query().inputs().get(0).name(), TraceLine::runsS)
+                .containsExactly(tuple("orders#0", 100.0));
+    }
+
+    @Test
+    void anIdThatNumbersItsCellStaysDistinctAndNeedsNoSuchCell() throws IOException {
+        assertThat(trace(reject(0, query("q@a:1", "t", 1)), reject(1, query("q@a", "t", 1))))
+                .extracting(line -> line.query().id())
+                .containsExactly("q=1@a", "q@a");
+    }
+
+    private List<TraceLine> trace(Event... events) throws IOException {
+        Path file = folder.resolve("trace.jsonl");
+        try (HistoryImport history = new HistoryImport(folder, 1 << 20);
+                OutputStream out = Files.newOutputStream(file)) {
+            List.of(events).forEach(history::add);
+            history.endHistory(START.plusSeconds(100));
+            history.writeTo(out);
+        }
+        return TraceReader.readAll(file);
+    }
+
+    private static Query query(String id, String input, double cores) {
+        return Query.of(id, 10, List.of(new Input(input, List.of("a"), 1, cores, 0, true, null, null)));
+    }
+
+    private static Event admit(int atS, Query query) {
+        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of(), Map.of()), 0);
+        return new Event.Admit(
+                0, START.plusSeconds(atS), query.id(), query, new Decision.Admission(query.id(), placement, 0, 1));
+    }
+
+    private static Event reject(int atS, Query query) {
+        Decision.Rejection rejection =
+                new Decision.Rejection(query.id(), Reasons.NO_CAPACITY, true, null, List.of(), "");
+        return new Event.Reject(0, START.plusSeconds(atS), query.id(), query, rejection);
+    }
+
+    private static Event release(int atS, String id) {
+        return new Event.Release(0, START.plusSeconds(atS), id, Lease.State.COMPLETED, null);
+    }
+}

@@ -1,0 +1,209 @@
+package dev.tollgate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tollgate.formats.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What replay, what-if and advise say of small traces whose right answers can be worked out on paper. */
+class TrueFiguresTest {
+    private static final int DAY_S = 86_400;
+
+    /** It moves 10 GB to b, for $1. */
+    private static final String TRANSFER = """
+            "compute_sites": ["b"], "inputs": [{"name": "t", "sites": ["a"], "gb": 10, "cores": 1}]""";
+
+    private static final String WHOLE_SITE = """
+            "compute_sites": ["a"], "inputs": [{"sites": ["a"], "gb": 0, "cores": 100}]""";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void editingOneLimitKeepsTheTenantsOthers() throws IOException {
+        write("{name: etl, max_cores: 500, max_daily_usd: 2}", 10, index -> line(index, 20 * index, TRANSFER));
+        for (String edit : List.of("--max-cores=etl=500", "--max-cores=etl=600", "--max-gbps=etl=50")) {
+            assertThat(whatIf(edit).at("/runs/0/summary/admitted").asInt()).isEqualTo(2);
+        }
+        assertThat(onTrace("what-if", "--max-cores=elt=600")).isEqualTo(2);
+    }
+
+    @Test
+    void anUnlistedTenantDoesNotEscapeTheLimitsOfTheOthers() throws IOException {
+        write("{name: '*', max_cores: 5, max_query_usd: 0.5}", 3, index -> line(index, 20 * index, TRANSFER));
+        assertThat(whatIf("--max-cores=etl=600").at("/runs/0/summary/admitted").asInt())
+                .isZero();
+        write("{name: '*', max_daily_usd: 1}", 3, index -> line(index, 20 * index, TRANSFER));
+        assertThat(onTrace("what-if", "--max-cores=etl=600")).isEqualTo(2);
+    }
+
+    @Test
+    void aTenantsDefaultWaitCountsInTheBoundAndCanBeTakenAway() throws IOException {
+        write("{name: etl, default_max_wait_s: 100}", 4, index -> line(index, index, WHOLE_SITE));
+        JsonNode report = report("replay");
+        assertThat(report.at("/runs/0/summary/admitted").asInt()).isEqualTo(4);
+        assertThat(report.at("/bound/refused_percent").asDouble()).isZero();
+        assertThat(report.at("/runs/0/admitted_after_end").asInt()).isEqualTo(3);
+        assertThat(report.at("/runs/0/summary/mean_delay_s").asDouble()).isCloseTo(18, within(0.5));
+        assertThat(whatIf("--max-wait-s=0").at("/runs/0/summary/admitted").asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void theBoundKnowsThatAReplacedQueryEnds() throws IOException {
+        String old = line(0, 0, WHOLE_SITE).replace("\"runs_s\": 10", "\"runs_s\": 600");
+        String next = line(1, 10, "\"replaces\": \"q0\", " + WHOLE_SITE).replace("\"runs_s\": 10", "\"runs_s\": 590");
+        write("", 2, index -> index == 0 ? old : next);
+        JsonNode report = report("replay");
+        assertThat(report.at("/runs/0/summary/admitted").asInt()).isEqualTo(2);
+        assertThat(report.at("/bound/refused_percent").asDouble()).isZero();
+    }
+
+    @Test
+    void aDailyBudgetIsRenewedHoweverIdleTheHoursBetween() throws IOException {
+        write("{name: etl, max_daily_usd: 1.25}", 7, night -> line(night, 7200 + night * DAY_S, TRANSFER));
+        assertThat(replay(folder.resolve("trace.jsonl"))).hasSize(7).containsOnly("admit");
+    }
+
+    @Test
+    void anImportedLogKeepsItsDaysAndMonths() throws IOException {
+        Path log = Files.writeString(folder.resolve("log.csv"), """
+                start,duration_s,cpu_s,tables,output_gb,tenant,site
+                2026-03-30 23:50:00,10,10,t,10,etl,b
+                2026-03-30 23:55:00,10,10,t,10,etl,b
+                2026-03-31 00:05:00,10,10,t,10,etl,b
+                2026-03-31 23:55:00,10,10,t,10,etl,b
+                2026-04-01 00:05:00,10,10,t,10,etl,b
+                """);
+        Path catalog = catalog("{name: t, sites: [a], gb: 100, allowed_sites: [a]}");
+        Path trace = folder.resolve("imported.jsonl");
+        assertThat(run("import", log, "--catalog", catalog, "--out", trace)).isZero();
+        write("{name: etl, max_daily_usd: 1.5}", 0, index -> "");
+        assertThat(replay(trace)).containsExactly("admit", "reject", "admit", "reject", "admit");
+        write("{name: etl, max_monthly_usd: 1.5}", 0, index -> "");
+        assertThat(replay(trace)).containsExactly("admit", "reject", "reject", "reject", "admit");
+    }
+
+    @Test
+    void adviceKeepsTheDaysOfATraceWithBudgets() throws IOException {
+        write("{name: etl, max_daily_usd: 1.25}", 3, night -> line(night, 7200 + night * DAY_S, TRANSFER));
+        assertThat(advise(catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 1}"))
+                        .at("/today/refused_percent")
+                        .asDouble())
+                .isZero();
+    }
+
+    @Test
+    void sparksInputsAreReadsOfTheirFolders() throws IOException {
+        String spark = """
+                "labels": {"engine": "spark"}, "compute_sites": ["b"], "inputs": [\
+                {"name": "t#0", "sites": ["a"], "gb": 10, "cores": 1}, {"name": "t#1", "sites": ["a"], "gb": 10, "cores": 1}, \
+                {"name": "final steps#2", "sites": ["b"], "gb": 0, "cores": 1, "allowed_sites": ["b"]}]""";
+        write("", 20, index -> line(index, 20 * index, spark));
+        Path catalog = catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 1}, {name: '*', sites: [a], gb: 1}");
+
+        JsonNode advice = advise(catalog);
+        assertThat(advice.get("copies")).hasSize(1);
+        assertThat(advice.at("/copies/0/table").asText()).isEqualTo("t");
+        assertThat(advice.at("/today/refused_percent").asDouble()).isZero();
+
+        JsonNode report = whatIf("--catalog=" + catalog, "--copy=t=b:2");
+        assertThat(report.at("/runs/1/summary/usd").asDouble()).isCloseTo(40, within(1e-6));
+        assertThat(report.at("/runs/0/summary/usd").asDouble()).isZero();
+        assertThat(report.at("/runs/0/summary/admitted").asInt()).isEqualTo(20);
+    }
+
+    @Test
+    void aMonthIsGivenOnlyForManyTransfersOverWholeDays() throws IOException {
+        write("", 12, night -> line(night, night * DAY_S, TRANSFER));
+        JsonNode report = whatIf("--servers=a=11");
+        assertThat(report.path("traces_per_month").asDouble() * 12).isCloseTo(30, within(1e-6));
+        // Each runs 10 s on one core of 100, in a trace that ends as the last one starts.
+        double fills = 0;
+        for (JsonNode fill : report.at("/runs/1/tracks/1/fills")) {
+            fills += fill.asDouble();
+        }
+        assertThat(fills * report.at("/periods/length_s").asDouble()).isCloseTo(11 * 10 * 0.01, within(0.01));
+
+        write("", 12, index -> line(index, 600 * index, TRANSFER));
+        assertThat(whatIf("--servers=a=11").hasNonNull("traces_per_month")).isFalse();
+        write("", 30, hour -> line(hour, 3600 * hour, hour == 0 ? TRANSFER : WHOLE_SITE));
+        assertThat(whatIf("--servers=a=11").hasNonNull("traces_per_month")).isFalse();
+    }
+
+    private void write(String tenants, int queries, IntFunction<String> line) throws IOException {
+        Files.writeString(folder.resolve("topology.yaml"), """
+                sites:
+                  - {name: a, region: r, servers: 10, cores_per_server: 10}
+                  - {name: b, region: r, servers: 10, cores_per_server: 10}
+                links: [{a: a, b: b, gbps: 100, usd_per_gb: 0.1, rtt_ms: 10}]
+                tenants: [%s]
+                """.formatted(tenants));
+        Files.write(
+                folder.resolve("trace.jsonl"),
+                IntStream.range(0, queries).mapToObj(line).toList());
+    }
+
+    private static String line(int index, int atS, String work) {
+        return """
+                {"at_s": %d, "runs_s": 10, "query": {"id": "q%d", "tenant": "etl", "duration_s": 10, %s}}""".formatted(atS, index, work);
+    }
+
+    private Path catalog(String tables) throws IOException {
+        return Files.writeString(folder.resolve("catalog.yaml"), "tables: [" + tables + "]");
+    }
+
+    private List<String> replay(Path trace) throws IOException {
+        Path out = folder.resolve("out.jsonl");
+        assertThat(run("replay", "--topology", folder.resolve("topology.yaml"), "--trace", trace, "--out", out))
+                .isZero();
+        return Json.STRICT.readerFor(JsonNode.class).<JsonNode>readValues(Files.readString(out)).readAll().stream()
+                .map(decision -> decision.get("decision").asText())
+                .toList();
+    }
+
+    private JsonNode advise(Path catalog) throws IOException {
+        Path out = folder.resolve("advice.json");
+        assertThat(onTrace("advise", "--catalog=" + catalog, "--disk-gb=100", "--out=" + out))
+                .isZero();
+        return Json.STRICT.readTree(out.toFile());
+    }
+
+    private JsonNode whatIf(String... edits) throws IOException {
+        return report("what-if", edits);
+    }
+
+    /** The data of the page. */
+    private JsonNode report(String command, String... options) throws IOException {
+        Path page = folder.resolve("report.html");
+        assertThat(onTrace(
+                        command,
+                        Stream.concat(Stream.of(options), Stream.of("--report=" + page))
+                                .toArray(String[]::new)))
+                .isZero();
+        String html = Files.readString(page);
+        int start = html.indexOf('{', html.indexOf("id=\"data\">"));
+        return Json.STRICT.readTree(html.substring(start, html.indexOf("</script>", start)));
+    }
+
+    private int onTrace(String command, String... options) {
+        Stream<Object> files = Stream.of(
+                command, "--topology", folder.resolve("topology.yaml"), "--trace", folder.resolve("trace.jsonl"));
+        return run(Stream.concat(files, Stream.of(options)).toArray());
+    }
+
+    private static int run(Object... args) {
+        return Tollgate.commandLine()
+                .execute(Stream.of(args).map(Object::toString).toArray(String[]::new));
+    }
+}
