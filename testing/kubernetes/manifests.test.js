@@ -37,8 +37,8 @@ function render(kit, hostsEach, hostName = (site, index) => `${site}-${index}.to
     "bin/tollgate",
     "configure",
     `--topology=${file("topology.json", topology)}`,
-    `--hosts=${file("hosts.json", { sites: Object.fromEntries(hosts) })}`,
-    `--expose=${file("expose.json", { folders: FOLDERS })}`,
+    `--hosts=${file("hosts.json", { sites: Object.fromEntries(hosts), reroutes: false })}`,
+    `--expose=${file("expose.json", { folders: FOLDERS.map((folder) => ({ tenants: ["*"], ...folder })) })}`,
     "--workers=1",
     `--out=${kit}`,
   );

@@ -20,6 +20,9 @@ public record ExposedFolder(
         String path,
         @Nullable List<String> allowedSites,
         @Nullable List<String> tenants) {
+    /** How an operator says that a folder is open to all. A relay's own file then has null. */
+    public static final List<String> ALL_TENANTS = List.of("*");
+
     public ExposedFolder {
         if (!Fields.present("name", name).matches("\\w[\\w.-]{0,199}")) {
             throw new InvalidInputException("name", "is '" + name + "'. Use 1 to 200 of A-Z a-z 0-9 . _ -");
@@ -37,7 +40,7 @@ public record ExposedFolder(
                 && !Fields.noNulls("allowed_sites", allowedSites).contains(site)) {
             throw new InvalidInputException("allowed_sites", "leaves out " + site + ", where the folder lies. Add it.");
         }
-        if (tenants != null && !Fields.noNulls("tenants", tenants).stream().allMatch(Tokens::isTenantName)) {
+        if (tenants != null && !tenants.equals(ALL_TENANTS) && !Fields.noNulls("tenants", tenants).stream().allMatch(Tokens::isTenantName)) {
             throw new InvalidInputException("tenants", "has a name that cannot begin an ID. Use A-Z a-z 0-9 . _ -");
         }
     }

@@ -1,5 +1,6 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.transport.Address;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
@@ -47,7 +48,13 @@ public final class Kit {
             @Nullable Integer workers,
             @Nullable Integer port,
             @Nullable String dataDir,
-            @Nullable Exposure exposure) {}
+            @Nullable Exposure exposure) {
+        public Order {
+            if (exposure != null && !hosts.sites().values().stream().flatMap(List::stream).allMatch(Address::isLoopback)) {
+                exposure.requireTenants();
+            }
+        }
+    }
 
     /**
      * What the operator has to carry out.

@@ -46,7 +46,23 @@ public record Exposure(List<ExposedFolder> folders) {
         }
     }
 
+    /** Beyond one machine, no folder is open to every tenant by an oversight. */
+    public void requireTenants() {
+        for (ExposedFolder folder : folders) {
+            if (folder.tenants() == null) {
+                throw new InvalidInputException(
+                        "--expose",
+                        "does not say who may read " + folder.name() + " at " + folder.site()
+                                + ". Give it tenants: [NAME, ...], or tenants: [\"*\"] for all.");
+            }
+        }
+    }
+
     public List<ExposedFolder> at(String site) {
-        return folders.stream().filter(folder -> folder.site().equals(site)).toList();
+        return folders.stream().filter(folder -> folder.site().equals(site))
+                .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants())
+                        ? new ExposedFolder(folder.name(), site, folder.path(), folder.allowedSites(), null)
+                        : folder)
+                .toList();
     }
 }

@@ -1,0 +1,35 @@
+package dev.tollgate.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.testing.KnownBug;
+import dev.tollgate.transport.ExposedFolder;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class BurstsTest {
+    private static final int KBPS = 1600;
+
+    /** All that is sent into a cut comes out at once when it heals. */
+    @Test
+    @Timeout(120)
+    @KnownBug("SP13")
+    void littleIsSentIntoACut(@TempDir Path root) throws Exception {
+        Path data = Files.createDirectory(root.resolve("data"));
+        Files.write(data.resolve("file"), new byte[5_000_000]);
+        List<ExposedFolder> folders = List.of(new ExposedFolder("d", "a", data.toString(), null, null));
+        try (Wire wire = new Wire();
+                ThreeRelays rig = new ThreeRelays(root, folders, 16, wire::leadTo)) {
+            rig.admit("q", KBPS, 600, "abc");
+            try (InputStream unused = rig.open("c", "q/inputs/0/files/d/file")) {
+                Thread.sleep(5000); // The cut itself.
+                assertThat(wire.sentBytes()).isLessThan(4 * 65_536);
+            }
+        }
+    }
+}

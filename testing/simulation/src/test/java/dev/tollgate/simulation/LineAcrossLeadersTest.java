@@ -1,0 +1,90 @@
+package dev.tollgate.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.Replay;
+import dev.tollgate.replay.ReplayObserver;
+import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.testing.KnownBug;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The waiting line at a site of 100 cores, where the leader that orders it did not book all that runs there. */
+class LineAcrossLeadersTest {
+    private static final ReplayOptions PLAIN = ReplayOptions.of(Policies.named(Policies.DEFAULT));
+    private static final Topology TWO_CELLS = new Topology(
+            List.of(new Site("a", "near", 10, 10), new Site("b", "far", 10, 10)),
+            List.of(new Link("a", "b", 10, 0.02, 5)));
+
+    @Test
+    void roomIsHeldForALargeQueryOfTheSitesOwnCell() {
+        assertThat(admitted(amongSmallOnes("large@a"), PLAIN)).contains("large@a");
+    }
+
+    @Test
+    @KnownBug("AD6")
+    void roomIsHeldForALargeQueryOfAnotherCell() {
+        assertThat(admitted(amongSmallOnes("large@b"), PLAIN).contains("large@b"))
+                .as("the large query is admitted")
+                .isTrue();
+    }
+
+    @Test
+    void aTenantThatHoldsNothingGoesFirst() {
+        assertThat(admitted(twoTenants(), PLAIN)).contains("small@a").doesNotContain("more@a");
+    }
+
+    @Test
+    @KnownBug("NEW17")
+    void aTenantThatHoldsNothingGoesFirstUnderANewLeader() {
+        assertThat(admitted(twoTenants(), PLAIN.withFailoverAtS(5))).contains("small@a");
+    }
+
+    private static List<TraceLine> amongSmallOnes(String id) {
+        List<TraceLine> trace = new ArrayList<>();
+        for (int small = 0; small < 300; small++) {
+            trace.add(line(small / 4.0, 3, "small" + small + "@a", "small", 10, 1, 10));
+        }
+        trace.add(line(8.1, 3, id, "large", 80, 1000, 40));
+        trace.sort(Comparator.comparingDouble(TraceLine::atS));
+        return trace;
+    }
+
+    private static List<TraceLine> twoTenants() {
+        return List.of(
+                line(0, 900, "most@a", "hog", 90, 1e6, 0),
+                line(1, 22, "gap@a", "other", 10, 1e6, 0),
+                line(20, 60, "more@a", "hog", 10, 1e6, 5),
+                line(21, 60, "small@a", "small", 10, 1e6, 5));
+    }
+
+    private static TraceLine line(
+            double atS, double runsS, String id, String tenant, double cores, double value, double waitS) {
+        Input input = new Input("", List.of("a"), 0, cores, 0, false, null, List.of("a"));
+        return new TraceLine(
+                atS, runsS, Query.of(id, runsS, List.of(input)).withTenant(tenant).withValue(value).withMaxWaitS(waitS));
+    }
+
+    private static List<String> admitted(List<TraceLine> trace, ReplayOptions options) {
+        List<String> ids = new ArrayList<>();
+        Replay.run(TWO_CELLS, trace, options, new ReplayObserver() {
+            @Override
+            public void decided(TraceLine line, Decision decision, double atS) {
+                if (decision instanceof Decision.Admission) {
+                    ids.add(decision.id());
+                }
+            }
+        });
+        return ids;
+    }
+}
