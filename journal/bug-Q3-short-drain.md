@@ -10,4 +10,4 @@ While a site was draining, queries that could run only there were refused for go
 
 **Fix.** There it has them all. A retired site still gives `never_fits`.
 
-**Test.** `TenantLimitsTest.aDrainIsWaitedOut`. The first case holds.
+**Test.** `TenantLimitsTest.aDrainIsWaitedOut`. The first case holds. `AgainstExactSolverTest` demanded the old answer, so its idle estate now has no drain either.

@@ -37,7 +37,8 @@ final class Wording {
                 : record.held()
                         ? " The lease is held for " + number(lease.remainingS()) + " s more."
                         : " The lease has ended: " + lease.state().name().toLowerCase(Locale.ROOT) + ".";
-        return record.id() + " was " + outcome(record.decision()) + "." + state;
+        String down = lease == null || lease.down().isEmpty() ? "" : " DOWN: " + String.join(", ", lease.down()) + ".";
+        return record.id() + " was " + outcome(record.decision()) + "." + state + down;
     }
 
     static String undecided(String id, TollgateClient.Lookup found) {
@@ -77,15 +78,16 @@ final class Wording {
         return bandwidth ? number(amount / 1e6) + " Gbit/s" : number(amount / 1e3) + " cores";
     }
 
+    /** Of what is healthy, as on the web page. */
     static String fill(ResourceView resource) {
-        return resource.figures() == Figures.UNKNOWN ? "?" : percent(resource.reserved(), resource.capacity());
+        return resource.figures() == Figures.UNKNOWN ? "?" : percent(resource.reserved(), resource.healthy());
     }
 
     /** All that a reader must know beside a resource's figures. It is empty if they are fresh, and all is well. */
     static String caveats(ResourceView resource) {
         List<String> caveats = new ArrayList<>();
         if (resource.figures() != Figures.FRESH) {
-            String age = resource.ageS() == null ? "unknown" : "as of " + duration(resource.ageS()) + " ago";
+            String age = resource.ageS() == null ? "unknown" : "partly as of " + duration(resource.ageS()) + " ago";
             caveats.add(age + ": " + resource.owner() + " is UNREACHABLE");
         } else if (!resource.reachable()) {
             caveats.add("UNREACHABLE");

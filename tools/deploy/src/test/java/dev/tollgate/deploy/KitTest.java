@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
@@ -54,6 +56,19 @@ class KitTest {
     private Exposure exposure;
     private List<TenantLimit> tenants = List.of();
     private Consumer<Kit.Changes> announce = changes -> {};
+
+    @Test
+    void aFolderIsOpenToEveryTenantOnlyIfTheOperatorSaysSo() {
+        Topology topology = new Topology(List.of(new Site("a", "r", 1, 8)), List.of());
+        Hosts hosts = new Hosts(Map.of("a", List.of("a1.test")), Map.of(), false);
+        Exposure unsaid = new Exposure(List.of(new ExposedFolder("d", "a", "/data", null, null)));
+        assertThatThrownBy(() -> new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, unsaid))
+                .hasMessageContaining("who may read d");
+
+        Exposure open = new Exposure(List.of(new ExposedFolder("d", "a", "/data", null, List.of("*"))));
+        Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, open);
+        assertThat(order.exposure().at("a")).as("as every release's relay reads it").isEqualTo(unsaid.folders());
+    }
 
     @Test
     void everyNodeAcceptsItsFiles() throws Exception {

@@ -1,5 +1,8 @@
 package dev.tollgate.benchmarks.planner;
 
+import java.util.List;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
@@ -20,7 +23,15 @@ record Situation(Estate estate, Query query, EstateSnapshot room) {
         return cost;
     }
 
+    /** A drain passes, as running queries do. */
     Situation onIdleEstate() {
-        return new Situation(estate, query, EstateSnapshot.idle(estate));
+        Topology now = estate.topology();
+        List<Site> sites = now.sites().stream()
+                .map(site -> site.state() == Site.State.DRAINING
+                        ? new Site(site.name(), site.region(), site.servers(), site.coresPerServer())
+                        : site)
+                .toList();
+        Estate open = Estate.of(new Topology(sites, now.links()));
+        return new Situation(open, query, EstateSnapshot.idle(open));
     }
 }

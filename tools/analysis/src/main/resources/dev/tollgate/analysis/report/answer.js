@@ -81,7 +81,6 @@ const placeName = ({ name, kind }) => `${KINDS[kind][0]} ${kind === "LINK" ? nam
 
 /** @type {(run: Run) => string} */
 function runTitle(run) {
-  if (run === rival && run !== today) return `Best with no admission (“${run.name}”)`;
   if (IS_WHAT_IF) return run === subject ? "Edited" : "As it is";
   if (run.name === "tollgate") return "With Tollgate";
   return run === today ? `Today (“${run.name}”)` : `With “${run.name}”`;
@@ -222,7 +221,6 @@ function showTradeOff() {
   const marks = [point("as set", trial.summary, subject)];
   // Today's run is of the whole trace, so it cannot stand among trials on slices.
   if (today !== subject && trial.share === 1) marks.push(point("today", today.summary, today));
-  if (rival && rival !== today && trial.share === 1) marks.push(point(rival.name, rival.summary, rival));
   byId("trade-off").replaceChildren(scatter(`Value refused, by the transfer bill ${BILL_TERM}`, curve, marks));
   const row = (name, summary) => [
     name,
