@@ -40,7 +40,9 @@ public record ExposedFolder(
                 && !Fields.noNulls("allowed_sites", allowedSites).contains(site)) {
             throw new InvalidInputException("allowed_sites", "leaves out " + site + ", where the folder lies. Add it.");
         }
-        if (tenants != null && !tenants.equals(ALL_TENANTS) && !Fields.noNulls("tenants", tenants).stream().allMatch(Tokens::isTenantName)) {
+        if (tenants != null
+                && !tenants.equals(ALL_TENANTS)
+                && !Fields.noNulls("tenants", tenants).stream().allMatch(Tokens::isTenantName)) {
             throw new InvalidInputException("tenants", "has a name that cannot begin an ID. Use A-Z a-z 0-9 . _ -");
         }
     }

@@ -72,7 +72,12 @@ class LineAcrossLeadersTest {
             double atS, double runsS, String id, String tenant, double cores, double value, double waitS) {
         Input input = new Input("", List.of("a"), 0, cores, 0, false, null, List.of("a"));
         return new TraceLine(
-                atS, runsS, Query.of(id, runsS, List.of(input)).withTenant(tenant).withValue(value).withMaxWaitS(waitS));
+                atS,
+                runsS,
+                Query.of(id, runsS, List.of(input))
+                        .withTenant(tenant)
+                        .withValue(value)
+                        .withMaxWaitS(waitS));
     }
 
     private static List<String> admitted(List<TraceLine> trace, ReplayOptions options) {

@@ -1,6 +1,5 @@
 package dev.tollgate.deploy;
 
-import dev.tollgate.transport.Address;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
@@ -8,6 +7,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
+import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeCertificates;
@@ -50,7 +50,8 @@ public final class Kit {
             @Nullable String dataDir,
             @Nullable Exposure exposure) {
         public Order {
-            if (exposure != null && !hosts.sites().values().stream().flatMap(List::stream).allMatch(Address::isLoopback)) {
+            if (exposure != null
+                    && !hosts.sites().values().stream().flatMap(List::stream).allMatch(Address::isLoopback)) {
                 exposure.requireTenants();
             }
         }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.transport.ExposedFolder;
-import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
@@ -20,6 +18,7 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
@@ -67,7 +66,9 @@ class KitTest {
 
         Exposure open = new Exposure(List.of(new ExposedFolder("d", "a", "/data", null, List.of("*"))));
         Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, open);
-        assertThat(order.exposure().at("a")).as("as every release's relay reads it").isEqualTo(unsaid.folders());
+        assertThat(order.exposure().at("a"))
+                .as("as every release's relay reads it")
+                .isEqualTo(unsaid.folders());
     }
 
     @Test

@@ -35,7 +35,14 @@ class WideQueriesTest {
                 int copy = random.nextInt(SITES);
                 int link = random.nextInt(2);
                 Input one = new Input(
-                        "", List.of("s" + copy), 1 + random.nextInt(50), 5 + random.nextInt(50), 0, random.nextBoolean(), null, null);
+                        "",
+                        List.of("s" + copy),
+                        1 + random.nextInt(50),
+                        5 + random.nextInt(50),
+                        0,
+                        random.nextBoolean(),
+                        null,
+                        null);
                 cores[neighbour(copy, link)] += one.cores();
                 gb[copy][link] += one.gb();
                 inputs.add(one);
@@ -51,8 +58,8 @@ class WideQueriesTest {
                     .mapToObj(site -> new Site("s" + site, "r", (int) Math.ceil(SLACK * cores[site]), 1))
                     .toList();
             Estate estate = Estate.of(new Topology(sites, links));
-            Verdict verdict =
-                    new FlowPlanner(estate, Bill.UNWEIGHTED).plan(Query.of("q", 60, inputs), 1, new TestCapacity(estate));
+            Verdict verdict = new FlowPlanner(estate, Bill.UNWEIGHTED)
+                    .plan(Query.of("q", 60, inputs), 1, new TestCapacity(estate));
             refused += verdict instanceof Verdict.Refuse ? 1 : 0;
         }
         assertThat(refused).as("of 20 queries that fit, those refused").isZero();

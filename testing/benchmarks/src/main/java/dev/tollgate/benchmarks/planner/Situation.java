@@ -1,11 +1,10 @@
 package dev.tollgate.benchmarks.planner;
 
-import java.util.List;
-import dev.tollgate.model.Topology;
-import dev.tollgate.model.Site;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Costs;
 import java.util.List;
 import java.util.Map;

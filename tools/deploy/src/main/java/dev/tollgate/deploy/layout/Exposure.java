@@ -59,7 +59,8 @@ public record Exposure(List<ExposedFolder> folders) {
     }
 
     public List<ExposedFolder> at(String site) {
-        return folders.stream().filter(folder -> folder.site().equals(site))
+        return folders.stream()
+                .filter(folder -> folder.site().equals(site))
                 .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants())
                         ? new ExposedFolder(folder.name(), site, folder.path(), folder.allowedSites(), null)
                         : folder)
