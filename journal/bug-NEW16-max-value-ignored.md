@@ -10,4 +10,4 @@ A query that waited while its tenant's `max_value` was lowered kept its old valu
 
 **Fix.** Each plan caps it anew, and a change of the cap wakes those that wait. The message names `max_value`.
 
-**Test.** `TenantLimitsTest.aNewCapOnValuesAppliesToThoseThatWait` and `aValueAboveTheCapIsNotAdvised`. The first case holds.
+**Test.** `TenantLimitsTest.aNewCapOnValuesAppliesToThoseThatWait` and `aValueAboveTheCapIsNotAdvised`. The first case holds for the waiting query. Its half about advice no longer gets as far as a refusal, since a tenant of low values now pays lower prices, so only the test shows that half.

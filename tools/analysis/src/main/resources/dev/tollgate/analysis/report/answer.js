@@ -194,9 +194,7 @@ function showChanges() {
       html(
         "p",
         {},
-        subject.causes.length
-          ? `No change was tried. See the causes of the ${MISSES.toLowerCase()}.`
-          : "Nothing is needed.",
+        subject.causes.length ? "No change was tried. See the causes of the refusals." : "Nothing is needed.",
       ),
     );
   }

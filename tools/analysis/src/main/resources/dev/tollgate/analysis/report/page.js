@@ -128,7 +128,7 @@ function showEnlargements() {
   });
   const heads = ["Resource", "Refusals that name it", "Capacity", "Mean fill", "Largest need that never fits"];
   const none = subject.causes.length
-    ? `No site, link, quota or budget is behind the ${MISSES.toLowerCase()}: see the reasons above.`
+    ? "No site, link, quota or budget is behind the refusals: see the reasons above."
     : `Nothing: no query is refused.`;
   byId("enlarge").append(
     rows.length ? table("What to enlarge", bound ? [...heads, "Value for 1% more"] : heads, rows) : none,
@@ -139,7 +139,7 @@ function showEnlargements() {
 }
 
 /** One row for each set of queries, given by its name and its count in each run. @type {(head: string, sets: [string, Count[]][]) => Element} */
-function missTable(head, sets) {
+function refusalTable(head, sets) {
   const share = (count) => count.refused / count.queries;
   const top = most(sets.flatMap(([, counts]) => counts.map(share))) || 1;
   const shaded = (count) =>
@@ -166,7 +166,7 @@ function missTable(head, sets) {
 function showMisses() {
   const sizeName = (power) => (power ? `${number(10 ** power)} to ${number(10 ** (power + 1))}` : "under 10");
   const sizes = Object.keys(subject.sizes).map((power) => [sizeName(+power), runs.map((run) => run.sizes[power])]);
-  byId("sizes").append(missTable("Size in core-seconds", sizes));
+  byId("sizes").append(refusalTable("Size in core-seconds", sizes));
 
   const tenants = subject.tenants
     .map((entry, index) => [Object.keys(entry)[0], runs.map((run) => Object.values(run.tenants[index])[0])])
@@ -179,7 +179,7 @@ function showMisses() {
       runs.map((_, run) => ({ queries: together(run, "queries"), refused: together(run, "refused") })),
     ]);
   }
-  byId("tenants").append(missTable(`Tenant, most ${MISSES.toLowerCase()} first`, tenants));
+  byId("tenants").append(refusalTable("Tenant, most refusals first", tenants));
 }
 
 /** Darkens slowly at first, so that the last few percent stand out. @type {Scale} */
