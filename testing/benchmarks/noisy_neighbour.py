@@ -28,7 +28,9 @@ async def call(url: str, method: str, path: str, query: Json) -> Reply:
     """The status, and the milliseconds that it took."""
     body, started, address = json.dumps(query).encode(), time.monotonic(), urlsplit(url)
     reader, writer = await asyncio.open_connection(address.hostname, address.port)
-    writer.write(f"{method} {path} HTTP/1.1\r\nHost: {address.netloc}\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+    writer.write(
+        f"{method} {path} HTTP/1.1\r\nHost: {address.netloc}\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
+    )
     status = int((await reader.readline()).split()[1])
     writer.close()
     return status, 1000 * (time.monotonic() - started)
@@ -37,14 +39,25 @@ async def call(url: str, method: str, path: str, query: Json) -> Reply:
 def wide(key: str, sites: list[str]) -> Json:
     """64 inputs in 16 joins."""
     inputs = [
-        {"sites": [random.choice(sites)], "gb": random.uniform(1, 20), "cores": random.uniform(1, 16), "group": f"j{n // 4}"}
+        {
+            "sites": [random.choice(sites)],
+            "gb": random.uniform(1, 20),
+            "cores": random.uniform(1, 16),
+            "group": f"j{n // 4}",
+        }
         for n in range(64)
     ]
     return {"id": key, "tenant": "flood", "duration_s": 600, "lease_s": 1, "inputs": inputs}
 
 
 def small(key: str, sites: list[str]) -> Json:
-    return {"id": key, "tenant": "light", "duration_s": 1, "lease_s": 1, "inputs": [{"sites": [random.choice(sites)], "gb": 0.1, "cores": 1}]}
+    return {
+        "id": key,
+        "tenant": "light",
+        "duration_s": 1,
+        "lease_s": 1,
+        "inputs": [{"sites": [random.choice(sites)], "gb": 0.1, "cores": 1}],
+    }
 
 
 async def drive(url: str, sites: list[str]) -> None:
@@ -56,12 +69,15 @@ async def drive(url: str, sites: list[str]) -> None:
         method, path = ("POST", "/v1/quote") if step % 2 else ("PUT", f"/v1/queries/wide{step}")
         flood.append(asyncio.create_task(call(url, method, path, wide(f"wide{step}", sites))))
         if step % (FLOOD_PER_S // LIGHT_PER_S) == 0:
-            light.append(asyncio.create_task(call(url, "PUT", f"/v1/queries/small{step}", small(f"small{step}", sites))))
+            light.append(
+                asyncio.create_task(call(url, "PUT", f"/v1/queries/small{step}", small(f"small{step}", sites)))
+            )
     for name, tasks, per_s in ("flood", flood, FLOOD_PER_S), ("light", light, LIGHT_PER_S):
         replies = (await asyncio.gather(*tasks))[per_s * WARM_UP_S :]
         waits = sorted(ms for _, ms in replies)
         shed = 100 * sum(status == 429 for status, _ in replies) / len(replies)
-        print(f"{name}: {shed:.0f}% got 429, p50 {waits[len(waits) // 2]:.0f} ms, p95 {waits[len(waits) * 95 // 100]:.0f} ms")
+        p50, p95 = waits[len(waits) // 2], waits[len(waits) * 95 // 100]
+        print(f"{name}: {shed:.0f}% got 429, p50 {p50:.0f} ms, p95 {p95:.0f} ms")
 
 
 def tollgate(*arguments: object) -> None:

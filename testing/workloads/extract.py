@@ -77,7 +77,9 @@ def main() -> None:
     (args.data / f"{args.name}.csv.gz").write_bytes(gzip.compress(extract))
     print(f"{len(rows):,} jobs")
     if not hashlib.sha256(extract).hexdigest().startswith(digest):
-        print("This is not byte for byte the extract behind the documented figures, so yours may differ.", file=sys.stderr)
+        print(
+            "This is not byte for byte the extract behind the documented figures, so yours may differ.", file=sys.stderr
+        )
 
 
 if __name__ == "__main__":

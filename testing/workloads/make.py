@@ -95,7 +95,7 @@ def trace(shape: Shape, regions: dict[str, list[str]], seconds: float, rng: rand
 
     for number, at in enumerate(arrivals(shape, seconds, rng)):
         if shape.storms and at > next_shift:
-            heat = dict(zip(heat, rng.sample(list(heat.values()), len(heat))))
+            heat = dict(zip(heat, rng.sample(list(heat.values()), len(heat)), strict=False))
             next_shift += 1500
         sun = [1 + shape.sun * math.sin(2 * math.pi * (at / 7200 + r / len(regions))) for r in range(len(regions))]
         home = regions[rng.choices(list(regions), sun)[0]]
@@ -167,7 +167,7 @@ def main() -> None:
             for region, names in regions.items()
             for site in names
         ],
-        "links": [dict(zip(("a", "b", "gbps", "usd_per_gb", "rtt_ms"), link)) for link in links],
+        "links": [dict(zip(("a", "b", "gbps", "usd_per_gb", "rtt_ms"), link, strict=False)) for link in links],
     }
     args.outdir.mkdir(parents=True, exist_ok=True)
     (args.outdir / "topology.json").write_text(json.dumps(topology, indent=1) + "\n")

@@ -102,7 +102,7 @@ def layout(shape: Shape, rng: random.Random) -> Layout:
     sites = sorted(pool, key=lambda site: rng.expovariate(heat[site]))[:count]
     weights = [rng.expovariate(1) * heat[site] + 0.01 for site in sites]
     partitions = []
-    for site, weight in zip(sites, weights):
+    for site, weight in zip(sites, weights, strict=False):
         others = [other for other in region_of[site] if other not in sites]
         copies = [site, rng.choice(others)] if others and rng.random() < COPY_SHARE else [site]
         partitions.append((weight / sum(weights), copies))
@@ -157,7 +157,9 @@ def main(shapes: dict[str, Shape], data: Path) -> None:
             for region, names in TALLOWMERE_REGIONS.items()
             for site in names
         ],
-        "links": [dict(zip(("a", "b", "gbps", "usd_per_gb", "rtt_ms"), link)) for link in TALLOWMERE_LINKS],
+        "links": [
+            dict(zip(("a", "b", "gbps", "usd_per_gb", "rtt_ms"), link, strict=False)) for link in TALLOWMERE_LINKS
+        ],
     }
     args.outdir.mkdir(parents=True, exist_ok=True)
     (args.outdir / "topology.json").write_text(json.dumps(topology, indent=1) + "\n")

@@ -163,7 +163,7 @@ function refusalTable(head, sets) {
   );
 }
 
-function showMisses() {
+function showRefusals() {
   const sizeName = (power) => (power ? `${number(10 ** power)} to ${number(10 ** (power + 1))}` : "under 10");
   const sizes = Object.keys(subject.sizes).map((power) => [sizeName(+power), runs.map((run) => run.sizes[power])]);
   byId("sizes").append(refusalTable("Size in core-seconds", sizes));
@@ -240,7 +240,7 @@ showReasons();
 showChanges();
 showPolicies();
 showEnlargements();
-showMisses();
+showRefusals();
 byId("policy").append(...runs.map((run) => html("option", {}, run.name)));
 for (const control of ["policy", "filter", "all"]) byId(control).addEventListener("input", showMaps);
 drawCharts();
