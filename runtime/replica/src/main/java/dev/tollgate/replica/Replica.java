@@ -15,6 +15,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
@@ -53,7 +54,6 @@ public final class Replica implements AutoCloseable {
 
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final AtomicReference<IOException> failure = new AtomicReference<>();
-    private final CompletableFuture<Void> witnessesHeard = new CompletableFuture<>();
     private final Unrest unrest = new Unrest();
     private final Cell cell;
     private final DataFolder data;
@@ -71,7 +71,7 @@ public final class Replica implements AutoCloseable {
             throws IOException {
         Replica replica = new Replica(config, ticket, policy, network, tuning);
         try {
-            replica.consensus.start(replica.witnessesHeard);
+            replica.consensus.start();
         } catch (IOException | RuntimeException fault) {
             replica.close();
             throw replica.explain("cannot start", fault);
@@ -178,14 +178,19 @@ public final class Replica implements AutoCloseable {
         return consensus.committed();
     }
 
-    /** Takes note that a node has seen that entry committed. A replica that lacks it does not lead. */
-    public void witnessed(String node, Position entry) {
-        consensus.witnessed(node, entry);
+    /** What tells a term that is applied here from one of the same number on other disks. Zero if it is not known. */
+    public long stampOf(long term) {
+        return consensus.stampOf(term);
     }
 
-    /** Tells the replica that the other nodes have had their say. Until then a cell that has no leader elects none. */
-    public void witnessesHeard() {
-        witnessesHeard.complete(null);
+    /** Takes note that a node has seen that entry committed. A replica that lacks it does not lead. */
+    public void witnessed(String node, Position entry, long stamp) {
+        consensus.witnessed(node, entry, stamp);
+    }
+
+    /** Tells the replica how far the other nodes have had their say. Until then a cell that has no leader elects none. */
+    public void witnessesHeard(Hearing hearing) {
+        consensus.witnessesHeard(hearing);
     }
 
     /** Takes up new addresses of the cell's other replicas, and new replicas. */
@@ -287,6 +292,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public void leadChanged() {
             leaderThread.wake();
+        }
+
+        @Override
+        public void entryWanted() {
+            leaderThread.request(new Request.Sync(), answer -> {});
         }
 
         @Override

@@ -78,4 +78,18 @@ class FiveReplicasTest {
             cell.assertKeeps(decisions);
         }
     }
+
+    @Test
+    void aRestartedReplicaRejoinsAnIdleCellWhileAnotherIsDown() throws IOException {
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).startAll()) {
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            int restarted = (leader + 1) % 5;
+            cell.stop(restarted, (leader + 2) % 5);
+
+            cell.start(restarted);
+
+            TestCell.awaitTrue(() -> cell.get(restarted).obstacle() == null);
+        }
+    }
 }

@@ -34,6 +34,8 @@ class GoldenFolderTest {
                         Files.copy(file, cell.folder(replica).resolve(GOLDEN.relativize(file)));
                     }
                 }
+                // Without it the folder is a backup, and a cell of those waits for the operator.
+                Files.createFile(cell.folder(replica).resolve("lock"));
             }
             cell.startAll();
             for (String part : List.of("saved", "logged")) {

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
+import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Terms;
+import dev.tollgate.transport.FoundingTicket;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,13 +26,15 @@ class LostCellTest {
     Path root;
 
     @Test
-    void emptyFoldersFoundNoCell() throws Exception {
+    void emptyFoldersFoundNoCellEvenWithCopiesOfItsTickets() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
             cell.admit("q", 1);
             cell.awaitAgreement();
             cell.stop(0, 1, 2);
             for (int replica = 0; replica < 3; replica++) {
                 cell.empty(replica);
+                // As when a kit that still has its tickets is copied again.
+                Files.createFile(FoundingTicket.of(root, "r" + replica));
             }
             cell.startAll();
 
@@ -86,10 +91,49 @@ class LostCellTest {
             int leader = cell.leader();
             assertThat(cell.get(leader).committed().index()).isGreaterThan(furthest.index());
 
-            cell.get(leader).witnessed("agent", furthest);
+            cell.get(leader).witnessed("agent", furthest, Terms.NO_STAMP);
 
             assertThat(cell.ask(leader, new Request.Get("late0"))).isInstanceOf(Answer.Unavailable.class);
             assertThat(cell.get(leader).obstacle()).contains("gone back in time");
+        }
+    }
+
+    @Test
+    void andOneWhoseTermTheCellHasUsedAgain() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("q", 3);
+            int leader = cell.leader();
+            Replica replica = cell.get(leader);
+            Position entry = replica.committed();
+            long stamp = replica.stampOf(entry.term());
+            replica.witnessed("agent", entry, stamp);
+            cell.admit("after", 1);
+
+            replica.witnessed("agent", entry, stamp + 2);
+
+            assertThat(cell.ask(leader, new Request.Get("q0"))).isInstanceOf(Answer.Unavailable.class);
+            TestCell.awaitTrue(() -> String.valueOf(replica.obstacle()).contains("gone back in time"));
+        }
+    }
+
+    @Test
+    void aCellThatStartsWholeWaitsForAWitnessAndOneReplicaDoesNot() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)) {
+            cell.hearing = Hearing.ASKED;
+            cell.startAll().admit("q", 1);
+            cell.awaitAgreement();
+            cell.stop(2);
+            cell.start(2);
+            cell.awaitAgreement();
+
+            cell.stopAll();
+            cell.startAll();
+
+            for (int replica = 0; replica < 3; replica++) {
+                cell.awaitObstacle(replica, "no node has answered");
+            }
+            cell.get(1).witnessesHeard(Hearing.ENOUGH);
+            cell.assertKeeps(cell.admitted());
         }
     }
 
@@ -110,6 +154,9 @@ class LostCellTest {
             Files.move(root.resolve("copy" + replica), cell.folder(replica));
             if (!marked) {
                 Files.delete(DataFolder.existing(cell.folder(replica)).backupMark());
+                // Like a snapshot of the volume, a folder that was used and has no seal yet cannot be told from the
+                // original.
+                Files.createFile(cell.folder(replica).resolve("lock"));
             }
         }
         return saved;

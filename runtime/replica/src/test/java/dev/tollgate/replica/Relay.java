@@ -1,5 +1,7 @@
 package dev.tollgate.replica;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tollgate.replica.store.Threads;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +26,8 @@ final class Relay implements Closeable {
     private final int target;
     private final long delayMs;
     private volatile boolean cut;
+    private volatile String banned;
+    private volatile boolean caughtOne;
 
     Relay(int target, long delayMs) throws IOException {
         this.target = target;
@@ -42,11 +46,24 @@ final class Relay implements Closeable {
         }
     }
 
+    /** Drops any connection over which that text is sent, so that polls and votes pass and one entry does not. */
+    void ban(String text) {
+        banned = text;
+    }
+
+    boolean hasEnforcedBan() {
+        return caughtOne;
+    }
+
     private void accept() {
         while (!listener.isClosed()) {
             Socket from = null;
             try {
                 from = listener.accept();
+                if (cut) {
+                    drop(from);
+                    continue;
+                }
                 Socket to = new Socket(InetAddress.getLoopbackAddress(), target);
                 open.addAll(List.of(from, to));
                 pipe(from, to);
@@ -69,6 +86,11 @@ final class Relay implements Closeable {
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = from.getInputStream().read(buffer)) > 0 && !cut; ) {
                 byte[] piece = Arrays.copyOf(buffer, length);
+                String text = banned;
+                if (text != null && new String(piece, ISO_8859_1).contains(text)) {
+                    caughtOne = true;
+                    break;
+                }
                 Future<?> unused = line.schedule(() -> send(piece, to), delayMs, TimeUnit.MILLISECONDS);
             }
         } catch (IOException closed) {

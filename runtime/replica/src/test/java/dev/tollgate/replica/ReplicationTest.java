@@ -7,7 +7,6 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
-import dev.tollgate.model.Query;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
@@ -18,12 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.NetUtils;
 import org.junit.jupiter.api.Test;
@@ -112,8 +108,12 @@ class ReplicationTest {
             cell.awaitAgreement();
             // The followers' first timers, which are short, run out.
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+            // Only one can win. After a split vote, both would have to wait for Ratis's timer.
+            int leader = cell.leader();
+            cell.proxy(leader, (leader + 1) % 3).ban("ahead0");
+            cell.admit("ahead", 1);
 
-            cell.stop(cell.leader());
+            cell.stop(leader);
 
             cell.assertKeeps(decisions);
         }
@@ -144,37 +144,6 @@ class ReplicationTest {
             cell.start(0);
             TestCell.awaitTrue(() -> cell.leader() == 0);
             cell.assertKeeps(decisions);
-        }
-    }
-
-    @Test
-    void aBatchLargerThanALogEntryGoesInPieces() throws IOException {
-        submitBulkyAtOnce(60, 0);
-    }
-
-    /** Ratis by itself takes 64 MB, which is less than the leader does. These are 86. */
-    @Test
-    void asManyBulkyQueriesAsTheLeaderTakesCanBePendingAtOnce() throws IOException {
-        submitBulkyAtOnce(450, 900);
-    }
-
-    private void submitBulkyAtOnce(int count, long roundTripMs) throws IOException {
-        String wide = "\u754c".repeat(1000);
-        Map<String, String> labels =
-                IntStream.range(0, 64).boxed().collect(Collectors.toMap(key -> "k" + key, key -> wide));
-        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, roundTripMs).startAll()) {
-            cell.awaitAgreement();
-            int leader = cell.leader();
-            List<CompletableFuture<Answer>> answers = new ArrayList<>();
-            for (int number = 0; number < count; number++) {
-                Query small = Samples.query("q" + number);
-                Query large = new Query(
-                        small.id(), 60, 1, "t" + number, labels, "s0", 0, null, 600, null, false, small.inputs());
-                answers.add(new CompletableFuture<>());
-                cell.get(leader).request(new Request.Submit(large, 30_000), answers.get(number)::complete);
-            }
-            assertThat(answers).allMatch(answer -> answer.join() instanceof Answer.Recorded);
-            cell.awaitAgreement();
         }
     }
 

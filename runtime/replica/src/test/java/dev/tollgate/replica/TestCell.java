@@ -9,12 +9,16 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.ports.Ports;
+import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Segment;
+import dev.tollgate.replica.store.Terms;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,10 +32,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -45,7 +51,12 @@ final class TestCell implements AutoCloseable {
     /** A round trip that leaves out the relays. */
     static final long DIRECT = -2;
 
+    /** Long enough for a side that wrongly can to elect a leader, since a cut refuses connections at once. */
+    private static final long CUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
     private final Path root;
+    private final List<Relay> leftBehind = new ArrayList<>();
+    private final List<Decision> admitted = new CopyOnWriteArrayList<>();
     private final RaftTuning tuning;
     private final long delayMs;
     private ClusterConfig config;
@@ -59,6 +70,8 @@ final class TestCell implements AutoCloseable {
 
     /** What an agent tells each replica that starts. */
     Position witnessed;
+
+    Hearing hearing = Hearing.ENOUGH;
 
     TestCell(Path root, int size, RaftTuning tuning, long roundTripMs) throws IOException {
         this.root = root;
@@ -89,11 +102,33 @@ final class TestCell implements AutoCloseable {
         listed = ports.length;
     }
 
+    /** Lists all five everywhere, and starts those that do not run. */
+    void grow() throws IOException {
+        listAll();
+        running.forEach((replica, up) -> up.readdress(config(replica)));
+        start(IntStream.range(0, listed).filter(replica -> get(replica) == null).toArray());
+    }
+
     /** Gives a replica a new address and folder, and returns its old process, which runs on. */
     Replica abandon(int replica) throws IOException {
         move(replica);
         folders.put(replica, root.resolve("r" + replica + "-new"));
         return running.remove(replica);
+    }
+
+    /** As {@link #abandon}, but the relays of the old process stay as they are, for whoever has their addresses. */
+    Replica abandonBehindItsRelays(int replica) throws IOException {
+        for (int other = 0; other < ports.length; other++) {
+            leftBehind.addAll(List.of(relays[other][replica], relays[replica][other]));
+            relays[replica][other] = new Relay(ports[other], delayMs);
+            relays[other][replica] = null;
+        }
+        return abandon(replica);
+    }
+
+    /** Gives the replicas that start from now on another founding configuration. */
+    void refound(UnaryOperator<ClusterConfig> edit) {
+        config = edit.apply(config);
     }
 
     void awaitObstacle(int replica, String part) {
@@ -167,9 +202,9 @@ final class TestCell implements AutoCloseable {
             }
             Replica started = Replica.start(config(replica), ticket, FirstCopy.POLICY, agents, tuning);
             if (witnessed != null) {
-                started.witnessed("agent", witnessed);
+                started.witnessed("agent", witnessed, Terms.NO_STAMP);
             }
-            started.witnessesHeard();
+            started.witnessesHeard(hearing);
             running.put(replica, started);
         }
     }
@@ -181,6 +216,10 @@ final class TestCell implements AutoCloseable {
                 .map(replica -> CompletableFuture.runAsync(replica::close, task -> new Thread(task).start()))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    void stopAll() {
+        stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
     }
 
     void empty(int replica) throws IOException {
@@ -196,6 +235,40 @@ final class TestCell implements AutoCloseable {
             relays[replica][other].setCut(cut);
             relays[other][replica].setCut(cut);
         }
+    }
+
+    /** Parts that side from the rest, and heals every other cut. */
+    void cutOff(List<Integer> side) {
+        for (int from = 0; from < ports.length; from++) {
+            for (int to = 0; to < ports.length; to++) {
+                relays[from][to].setCut(side.contains(from) != side.contains(to));
+            }
+        }
+    }
+
+    Relay proxy(int from, int to) {
+        return relays[from][to];
+    }
+
+    /** Cuts off a minority of the voters, and submits on both sides. Only the majority may answer. */
+    Decision decideWithout(List<Integer> minority, String id) {
+        cutOff(minority);
+        long start = System.nanoTime();
+        Map<Boolean, Decision> byMinority = new ConcurrentHashMap<>();
+        awaitTrue(() -> {
+            running.forEach((replica, up) -> up.request(new Request.Submit(Samples.query(id), 10_000), answer -> {
+                if (answer instanceof Answer.Recorded recorded) {
+                    byMinority.putIfAbsent(
+                            minority.contains(replica), recorded.record().decision());
+                }
+            }));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            return byMinority.containsKey(false) && System.nanoTime() - start > CUT_NANOS;
+        });
+        assertThat(byMinority.get(true))
+                .as("what %s decided while cut off", minority)
+                .isNull();
+        return byMinority.get(false);
     }
 
     /** Cuts only the connections that the replica itself opens. */
@@ -233,7 +306,37 @@ final class TestCell implements AutoCloseable {
                 .mapToObj(number -> ask(new Request.Submit(Samples.query(prefix + number), 10_000)))
                 .map(answer -> ((Answer.Recorded) answer).record().decision())
                 .peek(decision -> assertThat(decision).isInstanceOf(Decision.Admission.class))
+                .peek(admitted::add)
                 .toList();
+    }
+
+    /** All that {@link #admit} has returned. */
+    List<Decision> admitted() {
+        return admitted;
+    }
+
+    /** Admits until that replica's log has lost that entry. */
+    void admitUntilPurged(int replica, long index) {
+        awaitTrue(() -> {
+            admit("fill" + admitted.size() + "-", 20);
+            return firstIndex(replica) > index;
+        });
+    }
+
+    private long firstIndex(int replica) {
+        return segments(replica).stream().mapToLong(Segment::first).min().orElse(0);
+    }
+
+    List<Segment> segments(int replica) {
+        try {
+            return Segment.in(DataFolder.existing(folder(replica)).log());
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    static void awaitCommitted(Replica replica, Position entry) {
+        awaitTrue(() -> replica.committed().reaches(entry));
     }
 
     void assertKeeps(List<Decision> decisions) {
@@ -293,7 +396,8 @@ final class TestCell implements AutoCloseable {
 
     @Override
     public void close() {
-        stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+        stopAll();
         Arrays.stream(relays).forEach(from -> IOUtils.cleanup(null, from));
+        leftBehind.forEach(relay -> IOUtils.cleanup(null, relay));
     }
 }

@@ -8,6 +8,7 @@ import dev.tollgate.model.Decision;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +53,35 @@ class TwinTest {
                 cell.admit("a", 10);
                 assertThat(cell.get(replaced).events(0, 100)).isEmpty();
                 assertThat(old.stopped()).isNotDone();
+            }
+        }
+    }
+
+    /** The peer that keeps the old address could not reach it while the new process started. */
+    @Test
+    void theOldProcessMakesNoMajorityWithAPeerThatStillDialsIt() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("a", 1);
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            int stale = (leader + 1) % 3;
+            int replaced = (leader + 2) % 3;
+            Relay[] withOld = {cell.proxy(stale, replaced), cell.proxy(replaced, stale)};
+            cell.setCut(replaced, true);
+            try (Replica old = cell.abandonBehindItsRelays(replaced)) {
+                cell.get(leader).readdress(cell.config(leader));
+                cell.start(replaced);
+                TestCell.awaitTrue(() -> cell.get(replaced).obstacle() == null);
+
+                cell.cutOff(List.of(stale));
+                Stream.of(withOld).forEach(relay -> relay.setCut(false));
+
+                TestCell.awaitTrue(() -> {
+                    assertThat(TestCell.ask(old, new Request.Sync())).isInstanceOf(Answer.Unavailable.class);
+                    assertThat(cell.ask(stale, new Request.Sync())).isInstanceOf(Answer.Unavailable.class);
+                    return String.valueOf(old.obstacle()).contains("a later process has started");
+                });
+                cell.admit("b", 1);
             }
         }
     }

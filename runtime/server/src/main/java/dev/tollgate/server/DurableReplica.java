@@ -9,6 +9,7 @@ import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.Replica;
+import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
@@ -87,13 +88,18 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-    public void witnessed(String node, Position entry) {
-        replica.witnessed(node, entry);
+    public long stampOf(long term) {
+        return replica.stampOf(term);
     }
 
     @Override
-    public void witnessesHeard() {
-        replica.witnessesHeard();
+    public void witnessed(String node, Position entry, long stamp) {
+        replica.witnessed(node, entry, stamp);
+    }
+
+    @Override
+    public void witnessesHeard(Hearing hearing) {
+        replica.witnessesHeard(hearing);
     }
 
     @Override

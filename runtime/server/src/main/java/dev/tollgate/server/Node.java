@@ -14,6 +14,7 @@ import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.HostNames;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
@@ -55,6 +56,7 @@ public final class Node implements AutoCloseable {
 
     /** Returns once it listens. {@code /health} says when it is ready. */
     public static Node start(Path configFile, ReplicaStarter replicas) throws IOException {
+        HostNames.followChanges();
         Node node = new Node();
         try {
             node.assemble(node.keep(ConfigFile.watch(configFile)), replicas);

@@ -4,14 +4,12 @@ import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.dns.AddressResolverOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,7 +20,6 @@ import java.util.function.Supplier;
  */
 public final class EventLoops implements AutoCloseable {
     private static final int MOST = 8;
-    private static final int DNS_CACHE_S = 30;
 
     private final Vertx vertx;
     private final List<Context> loops = new CopyOnWriteArrayList<>();
@@ -34,7 +31,7 @@ public final class EventLoops implements AutoCloseable {
         int forNodes = Math.max(1, count / 2);
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(forNodes + count)
-                .setAddressResolverOptions(followingChanges())
+                .setAddressResolverOptions(HostNames.forVertx())
                 .setWorkerPoolSize(2)
                 .setInternalBlockingPoolSize(2)
                 .setFileSystemOptions(new FileSystemOptions()
@@ -45,15 +42,6 @@ public final class EventLoops implements AutoCloseable {
             vertx.deployVerticle(context -> Future.succeededFuture(group.add(context)))
                     .await();
         }
-    }
-
-    /** By default Vert.x reads the hosts file once, and keeps a DNS answer for however long its server allows. */
-    private static AddressResolverOptions followingChanges() {
-        return new AddressResolverOptions()
-                .setHostsPath(System.getProperty("jdk.net.hosts.file")) // Raft resolves through the JDK, and obeys it.
-                .setHostsRefreshPeriodUnit(TimeUnit.SECONDS)
-                .setHostsRefreshPeriod(1)
-                .setCacheMaxTimeToLive(DNS_CACHE_S);
     }
 
     public Vertx vertx() {

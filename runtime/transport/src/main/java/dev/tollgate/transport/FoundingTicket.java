@@ -13,6 +13,11 @@ public final class FoundingTicket {
         return configFolder.resolve(replica + ".found");
     }
 
+    /** What a used ticket leaves. It has a ticket's ending, so that a copy of the host's folder spares it too. */
+    public static Path stubOf(Path ticket) {
+        return ticket.resolveSibling(ticket.getFileName().toString().replaceFirst("\\.found$", ".used.found"));
+    }
+
     public static boolean isOne(Path file) {
         return file.toString().endsWith(".found");
     }

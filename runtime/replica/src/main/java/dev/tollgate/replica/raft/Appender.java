@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -34,13 +35,20 @@ final class Appender extends GrpcLogAppender {
     }
 
     @Override
-    public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+    public synchronized @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
         // A follower that does not answer is not told to copy a checkpoint, and Ratis would then read purged entries.
         long start = getRaftLog().getStartIndex();
         boolean purged = getFollower().getNextIndex()
                 < (start == RaftLog.INVALID_LOG_INDEX ? getRaftLog().getNextIndex() : start);
-        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat || purged);
+        AppendEntriesRequestProto request;
+        try {
+            request = super.newAppendEntriesRequest(callId, heartbeat || purged || !counts());
+        } catch (RaftLogIOException fault) {
+            // Ratis starts another appender, which would fail at the same entry.
+            outbound().foundUnreadable();
+            throw fault;
+        }
         return request == null
                 ? null
                 : request.toBuilder()
@@ -48,20 +56,30 @@ final class Appender extends GrpcLogAppender {
                         .build();
     }
 
+    @Override
+    public InstallSnapshotRequestProto newInstallSnapshotNotificationRequest(TermIndex firstInLog) {
+        InstallSnapshotRequestProto notice = super.newInstallSnapshotNotificationRequest(firstInLog);
+        return notice.toBuilder()
+                .setServerRequest(outbound().signed(notice.getServerRequest()))
+                .build();
+    }
+
     /** Ratis never goes back before the last acknowledged entry, and so would never refill an old disk. */
     @Override
-    protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+    protected synchronized long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
         if (replyNextIndex <= getFollower().getMatchIndex()) {
-            // The one way to lower the match index.
+            // The one way to lower the match index. It also sets the next index to 0, which no request must see.
+            long next = getFollower().getNextIndex();
             getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+            getFollower().updateNextIndex(next);
         }
         return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
     }
 
     /** A dead follower would hold on to the log for ever. */
     @Override
-    public @Nullable TermIndex shouldNotifyToInstallSnapshot() {
-        TermIndex firstInLog = answering() ? super.shouldNotifyToInstallSnapshot() : null;
+    public synchronized @Nullable TermIndex shouldNotifyToInstallSnapshot() {
+        TermIndex firstInLog = answering() && counts() ? super.shouldNotifyToInstallSnapshot() : null;
         if (firstInLog != null) {
             machine.holdLog(CATCH_UP_TIME);
         }
@@ -70,11 +88,16 @@ final class Appender extends GrpcLogAppender {
 
     @Override
     public boolean hasAppendEntries() {
-        return super.hasAppendEntries() && (answering() || !shouldInstallSnapshot(true));
+        return super.hasAppendEntries() && counts() && (answering() || !shouldInstallSnapshot(true));
     }
 
     private boolean answering() {
         return getFollower().getLastRpcResponseTime().elapsedTimeMs()
                 < getServer().properties().minRpcTimeoutMs();
+    }
+
+    /** A replaced process gets only heartbeats, which it cannot acknowledge entries with. */
+    private boolean counts() {
+        return outbound().mayCount(getFollowerId().toString());
     }
 }

@@ -1,7 +1,8 @@
 package dev.tollgate.replica.raft;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
@@ -38,12 +39,15 @@ final class CheckQuorum {
         return PERIOD_MS;
     }
 
-    private static boolean hearsMajority(RaftServer.Division division) {
-        List<ServerRpcProto> followers =
-                division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
-        long heard = followers.stream()
-                .filter(follower -> follower.getLastRpcElapsedTimeMs() < SILENCE_MS)
-                .count();
-        return 2 * heard >= followers.size();
+    /** The followers include a replica that is being added, and does not vote yet. */
+    private boolean hearsMajority(RaftServer.Division division) {
+        Set<String> heard = new HashSet<>(Set.of(division.getId().toString()));
+        for (ServerRpcProto follower :
+                division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
+            if (follower.getLastRpcElapsedTimeMs() < SILENCE_MS) {
+                heard.add(follower.getId().getId().toStringUtf8());
+            }
+        }
+        return log.isMajority(heard);
     }
 }

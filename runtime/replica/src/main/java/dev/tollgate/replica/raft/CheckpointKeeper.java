@@ -1,13 +1,17 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.ALREADY_INSTALLED;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.IN_PROGRESS;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.NOT_LEADER;
 
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.DamagedFileException;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -15,6 +19,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +47,7 @@ final class CheckpointKeeper implements AutoCloseable {
     private volatile boolean closed;
     private long committedAtStart;
     private long repairIndex;
+    private boolean awaitingSave;
     private long nextScrubNanos = System.nanoTime();
 
     CheckpointKeeper(Refill refill, Scrub scrub, LedgerMachine machine, LocalLog log, Consumer<Throwable> onFault) {
@@ -53,7 +59,7 @@ final class CheckpointKeeper implements AutoCloseable {
     }
 
     void start() {
-        committedAtStart = committedIndex();
+        committedAtStart = log.committedIndex();
         thread.start();
     }
 
@@ -65,10 +71,12 @@ final class CheckpointKeeper implements AutoCloseable {
         long first = notice.getNotification().getFirstAvailableTermIndex().getIndex();
         if (first == 0) {
             // There is nothing to copy, or the leader is of a release that pushes its files. Ratis says which.
-            return server.installSnapshot(notice);
+            // It would also take the sender's voters, even a deposed leader's, in place of those in its log.
+            return log.exclusively(() -> server.installSnapshot(
+                    notice.toBuilder().clearLastRaftConfigurationLogEntryProto().build()));
         }
         // In this order, so that what is committed is in the log of that term's leader.
-        long committed = committedIndex();
+        long committed = log.committedIndex();
         long term = log.division().getInfo().getCurrentTerm();
         if (notice.getLeaderTerm() != term) {
             return reply(notice, term, notice.getLeaderTerm() < term ? NOT_LEADER : IN_PROGRESS, -1);
@@ -77,31 +85,59 @@ final class CheckpointKeeper implements AutoCloseable {
             return reply(notice, term, ALREADY_INSTALLED, committed);
         }
         leadersFirstIndex = first;
-        synchronized (this) {
-            Checkpoint whole = copied;
-            if (whole != null && whole.position().index() >= neededIndex()) {
-                return install(notice, whole, server);
-            }
+        InstallSnapshotReplyProto installed =
+                copied == null ? null : log.exclusively(() -> installIfReady(notice, server));
+        if (installed != null) {
+            return installed;
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NOTICE_PAUSE_MS));
         return reply(notice, term, IN_PROGRESS, -1);
     }
 
+    /** Ratis empties its writer's queue and moves its indexes, so the writer must have nothing left to do. */
+    private synchronized @Nullable InstallSnapshotReplyProto installIfReady(
+            InstallSnapshotRequestProto notice, RaftServer server) throws IOException {
+        Checkpoint whole = copied;
+        if (whole == null
+                || whole.position().index() < neededIndex()
+                || notice.getLeaderTerm() != log.term()
+                || log.syncedIndex() < log.last().index()) {
+            return null;
+        }
+        try {
+            return log.installing(() -> install(notice, whole, server));
+        } finally {
+            leadersFirstIndex = 0;
+            copied = null;
+        }
+    }
+
     private InstallSnapshotReplyProto install(InstallSnapshotRequestProto notice, Checkpoint whole, RaftServer server)
             throws IOException {
-        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder();
+        Position position = whole.position();
+        if (position.equals(log.at(position.index()))) {
+            // The log has that entry, so it is right up to there. What follows may have been acknowledged.
+            return reply(notice, notice.getLeaderTerm(), ALREADY_INSTALLED, position.index());
+        }
+        Checkpoint complete = whole.voters() != null
+                ? whole
+                : whole.with(leadersVoters(notice).noLaterThan(position));
+        // The notice has the leader's latest voters, which Ratis forgets again as it appends the entries before them.
+        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder()
+                .setLastRaftConfigurationLogEntryProto(StoredVoters.entry(requireNonNull(complete.voters())));
         // Ratis declines unless the notice names an entry beyond the one after its own checkpoint.
-        reaching.getNotificationBuilder()
-                .getFirstAvailableTermIndexBuilder()
-                .setIndex(whole.position().index() + 1);
-        machine.offer(whole);
+        reaching.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setIndex(position.index() + 1);
+        machine.offer(complete);
         try {
             return server.installSnapshot(reaching.build());
         } finally {
             machine.offer(null);
-            leadersFirstIndex = 0;
-            copied = null;
         }
+    }
+
+    private static Voters leadersVoters(InstallSnapshotRequestProto notice) {
+        LogEntryProto entry = notice.getLastRaftConfigurationLogEntryProto();
+        return StoredVoters.of(entry.getIndex(), entry.getConfigurationEntry());
     }
 
     private static InstallSnapshotReplyProto reply(
@@ -114,16 +150,12 @@ final class CheckpointKeeper implements AutoCloseable {
                 .build();
     }
 
-    private long committedIndex() {
-        return log.division().getRaftLog().getLastCommittedIndex();
-    }
-
     private boolean isBehind() {
-        return leadersFirstIndex > 0 && committedIndex() < leadersFirstIndex;
+        return leadersFirstIndex > 0 && log.committedIndex() < leadersFirstIndex;
     }
 
     private long neededIndex() {
-        return Math.max(leadersFirstIndex - 1, committedIndex() + 1);
+        return Math.max(leadersFirstIndex - 1, log.committedIndex() + 1);
     }
 
     private void run() {
@@ -141,16 +173,32 @@ final class CheckpointKeeper implements AutoCloseable {
     private long catchUp() throws IOException, InterruptedException {
         long needed;
         synchronized (this) {
-            // The copy replaces every file.
+            // The copy replaces every file. If it is not needed after all, the scrub finds the damage again.
             damaged = false;
+            awaitingSave = false;
             needed = neededIndex();
             if (!isBehind() || (copied != null && copied.position().index() >= needed)) {
                 return IDLE_MS;
             }
             copied = null;
         }
-        copied = refill.attempt(needed, leader());
+        copied = copy(needed);
         return copied == null ? RETRY_MS : 0;
+    }
+
+    /** Null if the other replicas failed it. */
+    private @Nullable Checkpoint copy(long index) throws IOException, InterruptedException {
+        Checkpoint whole = refill.attempt(index, leader());
+        if (whole == null) {
+            return null;
+        }
+        try {
+            whole.verifyHistory();
+            return whole;
+        } catch (DamagedFileException fault) {
+            refill.refuse(whole, "the copy " + fault.getMessage());
+            return null;
+        }
     }
 
     private long scrub() throws IOException {
@@ -158,7 +206,7 @@ final class CheckpointKeeper implements AutoCloseable {
             return IDLE_MS;
         }
         // A replica that has just started may be about to go on with a copy.
-        if (committedIndex() > committedAtStart) {
+        if (log.committedIndex() > committedAtStart) {
             synchronized (this) {
                 copied = null;
             }
@@ -175,17 +223,31 @@ final class CheckpointKeeper implements AutoCloseable {
     }
 
     private long repair() throws IOException, InterruptedException {
-        Checkpoint good = refill.attempt(repairIndex, leader());
+        if (awaitingSave) {
+            return saveRepair();
+        }
+        Checkpoint good = copy(repairIndex);
         if (good == null || good.position().index() > log.division().getInfo().getLastAppliedIndex()) {
             return RETRY_MS;
         }
         if (machine.repairFrom(good)) {
-            LOG.info("The damage is repaired.");
             refill.discard();
-            damaged = false;
+            awaitingSave = true;
         } else {
             // The damage is in events that only a later checkpoint holds.
             repairIndex = good.position().index() + 1;
+        }
+        return IDLE_MS;
+    }
+
+    /** The damaged file is this replica's checkpoint until the next is saved. */
+    private long saveRepair() {
+        if (machine.owesCheckpoint()) {
+            machine.checkpointNow();
+        } else {
+            LOG.info("The damage is repaired.");
+            awaitingSave = false;
+            damaged = false;
         }
         return IDLE_MS;
     }

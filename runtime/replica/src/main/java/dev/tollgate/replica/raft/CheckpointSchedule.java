@@ -39,6 +39,12 @@ final class CheckpointSchedule {
         return true;
     }
 
+    /** True if the caller should begin one now, which it may unless one is under way. */
+    synchronized boolean begin() {
+        wanted |= !saving;
+        return !saving && applied(0);
+    }
+
     /** Asks for one after the next entry. */
     synchronized void want() {
         wanted = true;

@@ -12,6 +12,9 @@ import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.Folders;
+import dev.tollgate.replica.store.Founding;
+import dev.tollgate.replica.store.Inspection;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Threads;
@@ -19,6 +22,7 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -49,6 +53,9 @@ public final class Consensus implements AutoCloseable {
 
     private static final long SCRUB_PAUSE_MS = 5000;
 
+    /** Each has a thread, since a hung disk holds up some. */
+    private static final int CHORES = 5;
+
     /** Called from any thread. No call may block. */
     public interface Listener {
         /** In the order of the log, whoever proposed it. */
@@ -58,6 +65,9 @@ public final class Consensus implements AutoCloseable {
         void lost(long epoch);
 
         void leadChanged();
+
+        /** A starting replica waits for a new entry, which this leader should write even if it has nothing to say. */
+        void entryWanted();
 
         /** False while another cell changes its leader, which is a bad moment for this one to do so by choice. */
         boolean estateIsCalm();
@@ -77,12 +87,15 @@ public final class Consensus implements AutoCloseable {
     private final Participant participant;
     private final ClientId proposerId = ClientId.randomId();
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
-    private final ScheduledExecutorService watcher = Executors.newScheduledThreadPool(3, Threads.named("raft-watcher"));
+    private final ScheduledExecutorService watcher =
+            Executors.newScheduledThreadPool(CHORES, Threads.named("raft-watcher"));
     private final @Nullable Tls tls;
     private final ReplicaAddresses addresses;
     private final LedgerMachine machine;
     private final CheckpointKeeper keeper;
+    private final LogKeeper logKeeper;
     private final RaftServer server;
+    private @Nullable Path setAside;
     private volatile boolean closed;
     private long calls;
 
@@ -96,7 +109,8 @@ public final class Consensus implements AutoCloseable {
             throws IOException {
         // Otherwise Ratis ends the process when a port is taken, or when any thread at all dies.
         ExitUtils.disableSystemExit();
-        participant = new Participant(log, members, data, tuning, listener::estateIsCalm);
+        Founding checked = new Founding(data, founding.charter());
+        setAside = Inspection.of(data);
         this.listener = listener;
         Checkpoints checkpoints = new Checkpoints(data);
         RaftProperties properties =
@@ -109,12 +123,15 @@ public final class Consensus implements AutoCloseable {
         }
         addresses = new ReplicaAddresses(members.addresses());
         machine = new LedgerMachine(data, founding, tuning, checkpoints, log, listener);
+        participant = new Participant(log, members, data, checked, machine::terms, tuning, listener);
         Refill refill = new Refill(
                 data,
                 checkpoints,
                 () -> participant.members().others(),
                 name -> RatisSettings.dial(addresses.target(name), tls));
-        keeper = new CheckpointKeeper(refill, new Scrub(checkpoints, SCRUB_PAUSE_MS), machine, log, listener::failed);
+        Scrub scrub = new Scrub(data, checkpoints, SCRUB_PAUSE_MS);
+        keeper = new CheckpointKeeper(refill, scrub, machine, log, listener::failed);
+        logKeeper = new LogKeeper(scrub, machine, log);
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
@@ -132,15 +149,23 @@ public final class Consensus implements AutoCloseable {
         log.attach(server.getDivision(group));
     }
 
-    /** {@code witnessesHeard} completes once the other nodes have had their chance to call {@link #witnessed}. */
-    public void start(CompletableFuture<?> witnessesHeard) throws IOException {
+    public void start() throws IOException {
         server.start();
         keeper.start();
-        participant.start(witnessesHeard);
         CheckQuorum checkQuorum = new CheckQuorum(log);
         watcher.execute(() -> repeat(participant::maintain));
         watcher.execute(() -> repeat(participant::watchLeader));
         watcher.execute(() -> repeat(checkQuorum::step));
+        watcher.execute(() -> repeat(() -> participant.watchFitness(isDamaged())));
+        watcher.execute(() -> repeat(this::tendFiles));
+    }
+
+    private long tendFiles() throws IOException {
+        if (setAside != null && participant.hasRecoveredAll()) {
+            Folders.delete(setAside);
+            setAside = null;
+        }
+        return logKeeper.step();
     }
 
     private void repeat(Chore chore) {
@@ -224,14 +249,23 @@ public final class Consensus implements AutoCloseable {
         return log.applied();
     }
 
+    /** What tells a term that is applied here from one of the same number on other disks. Zero if it is not known. */
+    public long stampOf(long term) {
+        return machine.terms().stampOf(term);
+    }
+
     /** Takes note that a node has seen that entry of this cell's log committed. */
-    public void witnessed(String node, Position entry) {
-        participant.witnessed(node, entry);
+    public void witnessed(String node, Position entry, long stamp) {
+        participant.witnesses.heard(node, entry, stamp);
+    }
+
+    public void witnessesHeard(Hearing hearing) {
+        participant.witnesses.advance(hearing);
     }
 
     /** Whether a stored file is damaged, and not yet replaced. */
     public boolean isDamaged() {
-        return keeper.isDamaged();
+        return keeper.isDamaged() || logKeeper.isDamaged();
     }
 
     public Activity activity() {

@@ -149,7 +149,7 @@ final class ElectionTimer {
 
     private static boolean showsLeaderGone(Poll poll) {
         PeerStatus status = poll.status();
-        return poll.refused() || (status != null && status.details() != null && !status.leads());
+        return poll.refused() || (status != null && !status.leads());
     }
 
     /** The replica with the later term may be unable to win, and then nothing else would tell this one of it. */
@@ -181,9 +181,6 @@ final class ElectionTimer {
             return false;
         }
         PeerStatus.Details details = status.details();
-        if (details == null) {
-            return !status.current();
-        }
         long silenceMs = details.contact().silenceMs();
         long ageMs = millis(now - poll.answeredNanos() + (poll.answeredNanos() - poll.askedNanos()) / 2);
         return details.contact().leaderGone() || (silenceMs > SUSPECT_MS && silenceMs + ageMs > TIMEOUT_MS);
@@ -198,9 +195,7 @@ final class ElectionTimer {
         if (status == null) {
             return true;
         }
-        Position least = status.details() == null
-                ? status.last()
-                : status.details().readiness().votesFor();
+        Position least = status.details().readiness().votesFor();
         return least == null || !candidateLast.reaches(least);
     }
 
@@ -224,8 +219,7 @@ final class ElectionTimer {
             return true;
         }
         PeerStatus status = poll.status();
-        if (status == null
-                || (status.details() != null && !status.details().readiness().mayStand())) {
+        if (status == null || !status.details().readiness().mayStand()) {
             return false;
         }
         Set<String> backers = members.others().stream()

@@ -1,8 +1,11 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.store.Position;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -15,8 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a cell from three voters to the five that its configuration files list, by Raft's joint consensus. No replica is
- * ever removed, so the replicas in a file include those of every earlier log, and the restart rule needs to know no more.
+ * Takes a cell from three voters to the five that its configuration files list. It is checked in testing/spin/growth.
+ *
+ * <p>It adds one at a time, so that majorities before and after a step always meet. Ratis's joint consensus is not safe
+ * for two: a new leader drops the old voters before they have stored the change. No replica is ever removed, so the
+ * replicas in a file include those of every earlier log, and the restart rule needs to know no more.
  */
 final class Growth {
     private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
@@ -30,6 +36,7 @@ final class Growth {
     private final StatusPoller poller;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private boolean electionsPaused;
+    private int growingTo;
     private int looksWithoutFollower;
 
     Growth(LocalLog log, StatusPoller poller) {
@@ -37,9 +44,12 @@ final class Growth {
         this.poller = poller;
     }
 
-    /** Ratis shuts down a replica whose election timer fires while its log does not make it a voter. */
-    void guardNonVoter(Members members) throws IOException {
-        boolean pause = !log.voters().contains(members.self());
+    /**
+     * Ratis shuts down a replica whose election timer fires while its log does not make it a voter. One that is being fed
+     * can come to that at any moment, such as right after a slow install.
+     */
+    void guardNonVoter(Members members, boolean beingFed) throws IOException {
+        boolean pause = beingFed || !log.voters().contains(members.self());
         if (pause != electionsPaused && log.running()) {
             RaftServer.Division division = log.division();
             RaftGroupMemberId self = division.getMemberId();
@@ -51,29 +61,46 @@ final class Growth {
                                     : LeaderElectionManagementRequest.newResume(
                                             ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0));
             electionsPaused = pause;
+            if (!pause && division.getInfo().isCandidate()) {
+                // Its timer fired meanwhile, and no election began. Only a later term makes it a follower again.
+                log.saveTerm(log.term() + 1);
+            }
         }
     }
 
     void step(Members members) throws IOException {
         RaftServer.Division division = log.division();
-        if (hasDroppedFollower(members)) {
+        if (hasDroppedFollower()) {
             LOG.warn("Giving up the lead, so that the next leader feeds every replica.");
             log.transferLeadership(null, STEP_DOWN_MS);
             return;
         }
         if (!change.isDone()
                 || !division.getInfo().isLeaderReady()
+                || log.votersAreChanging()
                 || log.voters().size() >= members.size()) {
             return;
         }
         members.others().forEach(poller::poll);
         if (members.others().stream().allMatch(other -> agrees(other, members))) {
-            LOG.info("Growing the cell to {}.", members.all());
+            List<String> voters = log.voters();
+            List<String> next = Stream.concat(
+                            voters.stream(),
+                            members.all().stream()
+                                    .filter(name -> !voters.contains(name))
+                                    .limit(1))
+                    .toList();
+            LOG.info("Growing the cell to {}.", next);
+            growingTo = next.size();
             RaftGroupMemberId self = division.getMemberId();
             try {
                 change = division.getRaftServer()
                         .setConfigurationAsync(new SetConfigurationRequest(
-                                ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0, members.peers()))
+                                ClientId.randomId(),
+                                self.getPeerId(),
+                                self.getGroupId(),
+                                0,
+                                next.stream().map(Members::peer).toList()))
                         .whenComplete(Growth::report);
             } catch (RaftException notNow) {
                 LOG.info("The cell cannot grow yet: {}", notNow.getMessage());
@@ -82,22 +109,25 @@ final class Growth {
     }
 
     /** Ratis does not restart the appender of a replica that it is adding, and waits for that replica for ever. */
-    private boolean hasDroppedFollower(Members members) {
+    private boolean hasDroppedFollower() {
         DivisionInfo info = log.division().getInfo();
-        int followers = (change.isDone() ? log.voters().size() : members.size()) - 1;
+        int followers = (change.isDone() ? log.voters().size() : growingTo) - 1;
         boolean lacksOne =
                 info.isLeaderReady() && info.getRoleInfoProto().getLeaderInfo().getFollowerInfoCount() < followers;
         looksWithoutFollower = lacksOne ? looksWithoutFollower + 1 : 0;
         return looksWithoutFollower > LOOKS_BEFORE_STEP_DOWN;
     }
 
-    /** Each must know all five first. One that restarted would otherwise ask only the old ones what it has missed. */
+    /**
+     * Each must know all five first. One that restarted would otherwise ask only the old ones what it has missed. And each
+     * voter must have stored the step before, so that two founders that go back in time cannot find a third like them.
+     */
     private boolean agrees(String other, Members members) {
         PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
-        PeerStatus.Details details = status == null ? null : status.details();
-        return details != null
-                && details.listed() == members.size()
-                && details.readiness().votesFor() != null;
+        return status != null
+                && (!log.voters().contains(other) || status.last().reaches(new Position(log.term(), log.votersIndex())))
+                && status.details().listed() == members.size()
+                && !status.isStarting();
     }
 
     private static void report(RaftClientReply reply, Throwable fault) {

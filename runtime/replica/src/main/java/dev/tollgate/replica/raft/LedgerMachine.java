@@ -12,12 +12,15 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
 import dev.tollgate.replica.store.LogFolderSync;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Terms;
+import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -48,7 +51,11 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile boolean paused;
     private volatile long holdLogUntilNanos = System.nanoTime();
     private volatile @Nullable Checkpoint offered;
+    private volatile Terms terms = Terms.NONE;
     private @Nullable Proposal appended;
+
+    /** As of the last applied entry. Null from an earlier release's checkpoint until the log next names them. */
+    private @Nullable Voters voters;
 
     /** All that is replaced when a checkpoint is loaded. */
     private record State(
@@ -73,12 +80,15 @@ final class LedgerMachine extends BaseStateMachine {
         this.log = log;
         this.listener = listener;
         logFolder = new LogFolderSync(data);
+        StoredVoters.restore(data, checkpoints.latest());
         state = load();
     }
 
     private State load() throws IOException {
         Checkpoint latest = checkpoints.latest();
         Snapshot snapshot = latest == null ? founding : latest.ledger();
+        voters = latest == null ? null : latest.voters();
+        terms = latest == null ? Terms.NONE : latest.terms();
         DiskHistory history = new DiskHistory(data.scratch().resolve("history"), latest, listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (latest != null) {
@@ -97,11 +107,15 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage raftStorage) throws IOException {
         super.initialize(server, group, raftStorage);
-        StaleLog.dropIfBefore(getLastAppliedTermIndex().getIndex(), raftStorage);
+        StaleLog.dropUnlessItLeadsTo(RaftMessages.position(getLastAppliedTermIndex()), raftStorage);
     }
 
     Activity activity() {
         return state.activity;
+    }
+
+    Terms terms() {
+        return terms;
     }
 
     DiskHistory history() {
@@ -143,6 +157,8 @@ final class LedgerMachine extends BaseStateMachine {
     private void apply(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         State now = state;
+        Position position = new Position(entry.getTerm(), entry.getIndex());
+        terms = terms.with(position, stampOf(entry));
         ByteString bytes = now.pieces.add(entry.getStateMachineLogEntry().getLogData());
         if (bytes == null) {
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -161,13 +177,46 @@ final class LedgerMachine extends BaseStateMachine {
             listener.applied(applied);
         }
         if (now.schedule.applied(bytes.size())) {
-            Position position = new Position(entry.getTerm(), entry.getIndex());
-            Future<?> unused = now.history
-                    .checkpoint(checkpoints, position, now.ledger.snapshot(), now.activity.stored())
-                    .thenAccept(saved -> {
-                        storage.saved(saved.position());
-                        now.schedule.saved(saved);
-                    });
+            checkpoint(now, position);
+        }
+    }
+
+    /** Each process proposes under a random ID of its own, which Ratis logs. */
+    private static long stampOf(LogEntryProto entry) {
+        return entry.getStateMachineLogEntry()
+                        .getClientId()
+                        .asReadOnlyByteBuffer()
+                        .getLong()
+                | 1;
+    }
+
+    private void checkpoint(State now, Position position) {
+        Checkpoint.Extras extras = new Checkpoint.Extras(now.activity.stored(), voters, terms);
+        Future<?> unused = now.history
+                .checkpoint(checkpoints, position, now.ledger.snapshot(), extras)
+                .thenAccept(saved -> {
+                    storage.saved(saved.position());
+                    now.schedule.saved(saved);
+                });
+    }
+
+    /** Begins a checkpoint if one can be taken now. An idle cell has no next entry to wait for. */
+    synchronized void checkpointNow() {
+        State now = state;
+        Position applied = RaftMessages.position(getLastAppliedTermIndex());
+        boolean betweenEntries = now.pieces.isBetweenBatches() && (voters == null || voters.index() <= applied.index());
+        if (!paused && betweenEntries && !applied.equals(Position.NONE) && now.schedule.begin()) {
+            now.history.endBatch();
+            checkpoint(now, applied);
+        }
+    }
+
+    /** Ratis also calls this with the voters in a leader's notice, which are not those of the applied state. */
+    @Override
+    public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto entry) {
+        if (index == getLastAppliedTermIndex().getIndex() + 1) {
+            voters = StoredVoters.of(index, entry);
+            terms = terms.with(new Position(term, index), Terms.NO_STAMP);
         }
     }
 
@@ -210,8 +259,9 @@ final class LedgerMachine extends BaseStateMachine {
         }
         try {
             storage.saved(checkpoints.adopt(copied.folder(), copied.position()).position());
+            log.dropAfter(copied.position().index());
             return CompletableFuture.completedFuture(RaftMessages.termIndex(copied.position()));
-        } catch (IOException fault) {
+        } catch (IOException | RuntimeException fault) {
             listener.failed(fault);
             return CompletableFuture.failedFuture(fault);
         }

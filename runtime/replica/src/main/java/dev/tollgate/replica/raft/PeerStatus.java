@@ -1,7 +1,9 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Starts.Start;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,20 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation drawn at each start of the process
  * @param last the end of its log, which is synced that far
- * @param current whether it has caught up, knows a leader and has applied nearly all that is committed
- * @param details null from a replica of release 0.1
+ * @param current whether it has caught up, is fit to lead, knows a leader and has applied nearly all that is committed
  */
-record PeerStatus(
-        long incarnation,
-        long term,
-        Position last,
-        boolean current,
-        @Nullable Details details) {
+record PeerStatus(long incarnation, long term, Position last, boolean current, Details details) {
     /**
      * These travel by their names.
      *
      * @param voters by its log, with both the old and the new ones while they change
      * @param listed how many replicas its configuration file lists
+     * @param starts its stored {@link Roster}. Null from the release before this one, which passes over it.
+     * @param founding the digest of what its log starts from. Null likewise.
      */
     record Details(
             boolean leads,
@@ -31,13 +29,15 @@ record PeerStatus(
             int listed,
             Readiness readiness,
             Contact contact,
-            Callback callback) {}
+            Callback callback,
+            @Nullable Map<String, Start> starts,
+            @Nullable String founding) {}
 
     /**
      * How far the restart rule lets it take part.
      *
      * @param votesFor the shortest log that it would vote for, or null if it does not vote yet
-     * @param restored its folder is a backup, and it has not caught up since
+     * @param restored its folder has no seal: it is new, a copy or damaged, and has not caught up since
      * @param acceptsLoss the operator has overridden the rule there, and the cell has had no leader since
      */
     record Readiness(@Nullable Position votesFor, boolean mayStand, boolean restored, boolean acceptsLoss) {}
@@ -61,10 +61,23 @@ record PeerStatus(
         NOT_YET,
         THE_ASKER,
         ANOTHER_PROCESS,
-        NOBODY
+        NOBODY;
+
+        boolean isNoOther() {
+            return this == THE_ASKER || this == NOBODY;
+        }
     }
 
     boolean leads() {
-        return details != null && details.leads;
+        return details.leads;
+    }
+
+    int voterCount() {
+        return details.voters.size();
+    }
+
+    /** Whether it has yet to find its floor. */
+    boolean isStarting() {
+        return details.readiness.votesFor == null;
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Keeps two processes from acting as one replica, as when a replaced machine comes back. A replica listens only to the
  * process that it reaches when it dials that name. To it, a change of process is then just a restart.
+ * The {@link Roster} covers a replica that still dials the old machine.
  */
 final class ProcessCheck {
     private static final PeerStatus.Callback CONFIRMED = new PeerStatus.Callback(Reached.THE_ASKER, null);
@@ -22,7 +23,7 @@ final class ProcessCheck {
 
     /** It never waits: the sender will ask again. */
     PeerStatus.Callback check(String name, long incarnation) {
-        if (incarnation == RaftMessages.NO_INCARNATION || poller.reaches(name, incarnation)) {
+        if (poller.reaches(name, incarnation)) {
             return CONFIRMED;
         }
         long sinceNanos = firstHeardNanos.computeIfAbsent(new Claim(name, incarnation), claim -> System.nanoTime());

@@ -58,6 +58,10 @@ record Proposal(Batch batch, int piece, boolean last, ByteString content) implem
     static final class Joiner {
         private ByteString joined = ByteString.EMPTY;
 
+        boolean isBetweenBatches() {
+            return joined.isEmpty();
+        }
+
         /** The encoded batch that this entry completes, if it does. */
         @Nullable
         ByteString add(ByteString entry) {

@@ -3,10 +3,11 @@ package dev.tollgate.replica.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.replica.raft.PeerStatus.Details;
-import dev.tollgate.replica.raft.PeerStatus.Reached;
 import dev.tollgate.replica.raft.RestartRule.Floor;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Founding;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Seal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collection;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  *       that holds a forgotten vote can then win, since its log lacks that entry.
  *   <li>Every other replica answers twice, from the same process.
  * </ul>
+ *
+ * <p>The second way needs most folders to be sound, and a folder counts as sound only by its {@link Seal}.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -41,13 +43,14 @@ final class Recovery {
     private final RestartRule rule;
     private final Witnesses witnesses;
     private final StatusPoller poller;
+    private final Roster roster;
+    private final Founding founding;
     private final DataFolder data;
-    private final BooleanSupplier witnessesHeard;
     private Map<String, PeerStatus> firstRound = Map.of();
     private long firstRoundNanos;
     private @Nullable Position newEntry;
-    private volatile boolean restored;
     private volatile boolean founder;
+    private volatile boolean lossAccepted;
     private volatile long overriddenInTerm = -1;
     private volatile String obstacle = "it has just started";
 
@@ -56,15 +59,16 @@ final class Recovery {
             RestartRule rule,
             Witnesses witnesses,
             StatusPoller poller,
-            DataFolder data,
-            BooleanSupplier witnessesHeard) {
+            Roster roster,
+            Founding founding,
+            DataFolder data) {
         this.log = log;
         this.rule = rule;
         this.witnesses = witnesses;
         this.poller = poller;
+        this.roster = roster;
+        this.founding = founding;
         this.data = data;
-        this.witnessesHeard = witnessesHeard;
-        restored = Files.exists(data.backupMark());
         founder = Files.exists(data.founderMark());
     }
 
@@ -74,27 +78,66 @@ final class Recovery {
     }
 
     PeerStatus.Readiness readiness() {
-        boolean acceptsLoss = log.last().term() < overriddenInTerm;
-        return new PeerStatus.Readiness(rule.votesFor(), rule.mayStand(log.term() + 1), restored, acceptsLoss);
+        boolean acceptsLoss = log.last().term() < overriddenInTerm && rule.floorTerm() >= overriddenInTerm;
+        return new PeerStatus.Readiness(
+                rule.votesFor(), rule.mayStand(log.term() + 1), !roster.isSealed(), acceptsLoss);
     }
 
     void step(Members members) throws IOException {
         if (!rule.knowsFloor()) {
             members.others().forEach(poller::poll);
             Map<String, PeerStatus> heard = heardSince(members, startedNanos);
-            Floor floor = knowsEveryVoter(members, heard) ? findFloor(members, heard) : null;
+            Floor floor = knowsEveryVoter(members, heard) && takeName(members, heard)
+                    ? findFloor(members, counted(heard))
+                    : null;
             if (floor != null) {
                 learn(floor);
             }
         }
-        if (restored && rule.caughtUp()) {
-            data.remove(data.backupMark());
-            restored = false;
+        if (!roster.isSealed() && roster.holdsName() && rule.caughtUp() && hasSyncedFloor()) {
+            roster.seal();
         }
-        if (founder && !log.last().equals(Position.NONE)) {
+        if (founder && !log.applied().equals(Position.NONE)) {
             data.remove(data.founderMark());
             founder = false;
         }
+    }
+
+    private boolean hasSyncedFloor() {
+        return log.syncedIndex()
+                >= Math.min(rule.floorPosition().index(), log.last().index());
+    }
+
+    /** Whether the folder is sound again, with nothing given up on the way. */
+    boolean hasRecoveredAll() {
+        return rule.caughtUp() && roster.isSealed() && !lossAccepted;
+    }
+
+    /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
+    private boolean takeName(Members members, Map<String, PeerStatus> heard) throws IOException {
+        boolean enough = heard.size() == members.others().size()
+                || (2 * heard.size() > members.size() && heard.values().stream().anyMatch(PeerStatus::leads));
+        if (enough && !roster.holdsName()) {
+            roster.takeName();
+        }
+        return roster.holdsName();
+    }
+
+    /** The answers of the latest processes, given once they had stored this one's start. */
+    private Map<String, PeerStatus> counted(Map<String, PeerStatus> heard) {
+        Map<String, PeerStatus> counted = new HashMap<>(heard);
+        heard.forEach((name, status) -> {
+            if (!roster.isLatest(name, status.incarnation())) {
+                counted.remove(name);
+                if (!status.isStarting()) {
+                    obstacle = "its address for " + name + " leads to a process that has been replaced. Copy the new"
+                            + " configuration here, or restart " + name;
+                }
+            } else if (!roster.isKnownTo(status)) {
+                counted.remove(name);
+            }
+        });
+        return counted;
     }
 
     /** Goes on with whichever others answer. */
@@ -115,9 +158,11 @@ final class Recovery {
             }
         }
         LOG.warn("On the operator's order, trusting {} alone. Records held only elsewhere are lost.", heard.keySet());
+        lossAccepted = true;
+        roster.takeName();
         Floor floor = highest(heard.values());
         overriddenInTerm = witnesses.termAfterLoss(floor.term());
-        learn(new Floor(overriddenInTerm, floor.position()));
+        learn(new Floor(overriddenInTerm, floor.position(), floor.voters()));
     }
 
     private @Nullable Floor findFloor(Members members, Map<String, PeerStatus> heard) {
@@ -128,8 +173,7 @@ final class Recovery {
     private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
         for (PeerStatus status : heard) {
             Details details = status.details();
-            boolean leadsAll = details != null
-                    && details.leads()
+            boolean leadsAll = details.leads()
                     && !details.votersAreChanging()
                     && details.voters().size() == members.size();
             if (leadsAll
@@ -145,7 +189,9 @@ final class Recovery {
         long holders = heard.stream()
                 .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
                 .count();
-        return 2 * holders > members.size() ? new Floor(Math.max(entry.term(), log.term()), entry) : null;
+        return 2 * holders > members.size()
+                ? new Floor(Math.max(entry.term(), log.term()), entry, members.size())
+                : null;
     }
 
     /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */
@@ -160,23 +206,34 @@ final class Recovery {
             firstRound = heard;
             firstRoundNanos = System.nanoTime();
         }
-        Map<String, PeerStatus> second = heardSince(members, firstRoundNanos);
+        Map<String, PeerStatus> second = counted(heardSince(members, firstRoundNanos));
         if (!second.equals(heard)) {
             return null;
         }
-        String loss = evidentLoss(members, second);
+        String loss = evidentLoss(second);
         if (loss != null) {
             obstacle = loss;
             return null;
         }
-        return witnessesHeard.getAsBoolean() ? highest(second.values()) : null;
+        return hasHeardWitnesses(second.values()) ? highest(second.values()) : null;
     }
 
-    /** The cases in which most disks are known to have lost their records. */
-    private @Nullable String evidentLoss(Members members, Map<String, PeerStatus> heard) {
-        if (heard.values().stream()
-                .anyMatch(one ->
-                        one.details() != null && one.details().readiness().acceptsLoss())) {
+    private boolean hasHeardWitnesses(Collection<PeerStatus> heard) {
+        boolean allStarting = heard.stream().allMatch(PeerStatus::isStarting);
+        boolean needsEnough = allStarting && !(founder && log.last().equals(Position.NONE));
+        Hearing hearing = witnesses.hearing();
+        if (needsEnough && hearing == Hearing.ASKED) {
+            obstacle =
+                    "every replica has just started, and no node has answered that would know if their disks had gone"
+                            + " back in time. Start the agents of the cell's sites, or mend the network." + OVERRIDE;
+        }
+        return hearing == Hearing.ENOUGH || (hearing == Hearing.ASKED && !needsEnough);
+    }
+
+    /** The cases in which most disks may have lost their records. */
+    private @Nullable String evidentLoss(Map<String, PeerStatus> heard) {
+        if (heard.values().stream().anyMatch(one -> one.details().readiness().acceptsLoss())) {
+            lossAccepted = true;
             return null;
         }
         PeerStatus furthest = heard.values().stream()
@@ -189,22 +246,18 @@ final class Recovery {
                     : "every replica of the cell has an empty folder, and this one has no founding ticket. If the cell"
                             + " has run before, its records are lost." + OVERRIDE;
         }
-        List<String> voters = furthest == null
-                ? log.voters()
-                : furthest.details() == null
-                        ? members.all()
-                        : furthest.details().voters();
+        List<String> voters =
+                furthest == null ? log.voters() : furthest.details().voters();
         // A log needs a leader, and a leader a majority of votes. So if a majority has no term, it has lost its disks.
         long lost = voters.stream()
                 .map(heard::get)
                 .filter(one -> one == null
-                        ? log.term() == 0 || restored
-                        : one.term() == 0
-                                || (one.details() != null
-                                        && one.details().readiness().restored()))
+                        ? log.term() == 0 || !roster.isSealed()
+                        : one.term() == 0 || one.details().readiness().restored())
                 .count();
         return 2 * lost > voters.size()
-                ? "most replicas of the cell have empty disks or backups, so acknowledged records may be missing."
+                ? "most replicas of the cell have empty disks, backups, copies or damaged folders, so acknowledged"
+                        + " records may be missing."
                         + OVERRIDE
                 : null;
     }
@@ -213,8 +266,7 @@ final class Recovery {
     private boolean knowsEveryVoter(Members members, Map<String, PeerStatus> heard) {
         TreeSet<String> unlisted = new TreeSet<>(log.voters());
         for (PeerStatus status : heard.values()) {
-            unlisted.addAll(
-                    status.details() == null ? List.of() : status.details().voters());
+            unlisted.addAll(status.details().voters());
         }
         members.all().forEach(unlisted::remove);
         if (!unlisted.isEmpty()) {
@@ -236,9 +288,7 @@ final class Recovery {
                 obstacle = "it must hear from every other replica"
                         + (members.size() > 3 ? ", or from a leader and two more" : "") + ", and " + other
                         + " fails with: " + poll.fault();
-            } else if (status.details() == null
-                    || List.of(Reached.THE_ASKER, Reached.NOBODY)
-                            .contains(status.details().callback().reached())) {
+            } else if (status.details().callback().reached().isNoOther()) {
                 heard.put(other, status);
             }
         }
@@ -247,18 +297,22 @@ final class Recovery {
 
     /** Its own term counts too: it may have voted in it. */
     private Floor highest(Collection<PeerStatus> heard) {
+        PeerStatus furthest = heard.stream()
+                .filter(one -> !one.last().equals(Position.NONE))
+                .max(Comparator.comparing(PeerStatus::last).thenComparing(PeerStatus::voterCount))
+                .orElse(null);
         return new Floor(
                 Math.max(
                         log.term(),
                         heard.stream().mapToLong(PeerStatus::term).max().orElse(0)),
-                heard.stream()
-                        .map(PeerStatus::last)
-                        .max(Comparator.naturalOrder())
-                        .orElse(Position.NONE));
+                furthest == null ? Position.NONE : furthest.last(),
+                furthest == null ? 0 : furthest.voterCount());
     }
 
     private void learn(Floor floor) throws IOException {
+        founding.store();
         log.saveTerm(floor.term());
+        data.syncLogFolder();
         rule.learn(floor);
         obstacle = "its log has yet to reach " + floor.position();
     }

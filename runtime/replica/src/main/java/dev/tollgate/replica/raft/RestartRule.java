@@ -1,8 +1,11 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.replica.store.Position;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +15,18 @@ import org.jspecify.annotations.Nullable;
  * acknowledgement that it gave and has forgotten.
  */
 final class RestartRule {
-    record Floor(long term, Position position) {}
+    /** {@code voters} is how many a replica knew whose log ended there. */
+    record Floor(long term, Position position, int voters) {}
 
     private final LocalLog log;
     private final Witnesses witnesses;
+    private final BooleanSupplier able;
     private volatile @Nullable Floor floor;
     private volatile boolean caughtUp;
 
-    RestartRule(LocalLog log, Witnesses witnesses) {
+    /** {@code able} is false while anything else keeps the replica from leading. */
+    RestartRule(LocalLog log, Witnesses witnesses, BooleanSupplier able) {
+        this.able = able;
         this.log = log;
         this.witnesses = witnesses;
     }
@@ -62,8 +69,17 @@ final class RestartRule {
     boolean mayStand(long term) {
         return caughtUp()
                 && term > floorTerm()
+                && able.getAsBoolean()
+                && log.isSteady()
+                && knowsItsVoters()
                 && !witnesses.contradicted()
                 && log.last().reaches(witnesses.ahead());
+    }
+
+    /** An earlier release's folder or backup may have missed a growth. Each new term names the voters again. */
+    private boolean knowsItsVoters() {
+        Floor known = requireNonNull(floor);
+        return log.voters().size() >= known.voters || log.last().term() > known.position.term();
     }
 
     /** The shortest log that it would vote for, or null if it does not vote yet. */
@@ -72,7 +88,9 @@ final class RestartRule {
         return knowsFloor() ? Collections.max(List.of(log.last(), beyondOwnLog())) : null;
     }
 
+    /** Ratis looks at the checkpoint only once its log is empty. */
     private Position beyondOwnLog() {
-        return Collections.max(List.of(caughtUp() ? Position.NONE : floorPosition(), witnesses.ahead()));
+        return Collections.max(
+                List.of(caughtUp() ? Position.NONE : floorPosition(), log.checkpointed(), witnesses.ahead()));
     }
 }

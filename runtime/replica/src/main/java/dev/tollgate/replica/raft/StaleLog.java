@@ -1,41 +1,53 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.server.raftlog.RaftLog;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.SizeInBytes;
 
 /**
- * A torn log, or a crash while a checkpoint is installed, can leave an open segment that ends before the checkpoint.
- * Ratis means to drop it, but purges only closed segments, and then refuses every entry because of the gap.
+ * A torn log, or a crash while a checkpoint is installed, can leave a log that does not lead to the checkpoint. If it ends
+ * too soon, Ratis refuses every entry because of the gap. If it is a deposed leader's, Ratis takes its voters for true.
  */
 final class StaleLog {
     private StaleLog() {}
 
-    static void dropIfBefore(long checkpointIndex, RaftStorage storage) throws IOException {
-        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
-        if (segments.isEmpty()) {
-            return;
+    static void dropUnlessItLeadsTo(Position checkpoint, RaftStorage storage) throws IOException {
+        List<Segment> segments =
+                Segment.in(storage.getStorageDir().getCurrentDir().toPath());
+        Segment around = segments.stream()
+                .filter(segment -> segment.first() <= checkpoint.index())
+                .reduce((earlier, later) -> later)
+                .orElse(null);
+        if (around != null && !holds(around.file(), checkpoint, storage)) {
+            // From the end, so that a crash here leaves the same case.
+            for (int last = segments.size() - 1; last >= 0; last--) {
+                Files.deleteIfExists(segments.get(last).file());
+            }
         }
-        LogSegmentPath last = segments.get(segments.size() - 1);
-        AtomicLong end = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
-        int entries = LogSegment.readSegmentFile(
-                last.getPath().toFile(),
-                last.getStartEnd(),
+    }
+
+    private static boolean holds(Path file, Position position, RaftStorage storage) throws IOException {
+        // Null for an empty file, which it deletes.
+        LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+        if (segment == null) {
+            return false;
+        }
+        AtomicBoolean found = new AtomicBoolean();
+        LogSegment.readSegmentFile(
+                segment.getPath().toFile(),
+                segment.getStartEnd(),
                 SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
                 storage.getLogCorruptionPolicy(),
                 null,
-                entry -> end.set(entry.getIndex()));
-        // Ratis itself deletes an empty segment, and the one before it is closed.
-        if (entries > 0 && end.get() < checkpointIndex) {
-            for (LogSegmentPath segment : segments) {
-                Files.delete(segment.getPath());
-            }
-        }
+                entry -> found.compareAndSet(false, position.equals(new Position(entry.getTerm(), entry.getIndex()))));
+        return found.get();
     }
 }

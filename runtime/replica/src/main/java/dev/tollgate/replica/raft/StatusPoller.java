@@ -100,6 +100,12 @@ final class StatusPoller implements AutoCloseable {
         return known != null && known == incarnation;
     }
 
+    /** The process that last answered under the name, if that is still to be relied on. */
+    @Nullable
+    Long reached(String name) {
+        return reached.get(name);
+    }
+
     void forgetProcess(String name) {
         reached.remove(name);
     }

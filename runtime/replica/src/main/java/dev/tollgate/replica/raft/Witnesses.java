@@ -1,6 +1,8 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Terms;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,23 +13,36 @@ final class Witnesses {
     /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
     private static final long TERMS_PER_BLOCK = 100_000;
 
-    private record Sighting(String node, Position position) {}
+    private record Sighting(String node, Position position, long stamp) {}
 
     private final LocalLog log;
+    private final Supplier<Terms> terms;
+    private volatile Hearing hearing = Hearing.NOT_YET;
 
     /** The furthest one that this replica has not applied. */
     private volatile @Nullable Sighting open;
 
     private volatile boolean contradicted;
 
-    Witnesses(LocalLog log) {
+    Witnesses(LocalLog log, Supplier<Terms> terms) {
+        this.terms = terms;
         this.log = log;
     }
 
-    void heard(String node, Position seen) {
+    void advance(Hearing reached) {
+        hearing = reached.compareTo(hearing) > 0 ? reached : hearing;
+    }
+
+    Hearing hearing() {
+        return hearing;
+    }
+
+    void heard(String node, Position seen, long stamp) {
         Position applied = log.applied();
-        if (seen.term() != applied.term() || seen.index() > applied.index()) {
-            consider(new Sighting(node, seen));
+        if (seen.term() != applied.term()
+                || seen.index() > applied.index()
+                || terms.get().contradict(seen, stamp)) {
+            consider(new Sighting(node, seen, stamp));
         }
     }
 
@@ -37,11 +52,11 @@ final class Witnesses {
         if (contradicted || givenUp(sighting.position)) {
             return;
         }
-        if (contradicts(sighting.position)) {
+        boolean reached = log.applied().reaches(sighting.position);
+        if (contradicts(sighting)) {
             open = sighting;
             contradicted = true;
-        } else if (!log.applied().reaches(sighting.position)
-                && (before == null || sighting.position.reaches(before.position))) {
+        } else if (!reached && (before == null || sighting.position.reaches(before.position))) {
             open = sighting;
         }
     }
@@ -82,8 +97,10 @@ final class Witnesses {
         Sighting sighting = open;
         if (sighting != null) {
             boolean givenUp = givenUp(sighting.position);
-            contradicted = !givenUp && (contradicted || contradicts(sighting.position));
-            if (givenUp || (!contradicted && log.applied().reaches(sighting.position))) {
+            // First, so that whatever has reached the entry is also held against it.
+            boolean reached = log.applied().reaches(sighting.position);
+            contradicted = !givenUp && (contradicted || contradicts(sighting));
+            if (givenUp || (!contradicted && reached)) {
                 open = null;
             }
         }
@@ -94,9 +111,13 @@ final class Witnesses {
         return seen.term() / TERMS_PER_BLOCK < log.term() / TERMS_PER_BLOCK;
     }
 
-    /** Of an entry that has been purged, nothing can be said. */
-    private boolean contradicts(Position seen) {
+    /** The log still counts for terms from before the replica kept {@link Terms}. */
+    private boolean contradicts(Sighting sighting) {
+        Position seen = sighting.position;
         Position applied = log.applied();
+        if (terms.get().contradict(seen, sighting.stamp)) {
+            return true;
+        }
         if (seen.index() > applied.index()) {
             return applied.term() > seen.term();
         }

@@ -61,6 +61,12 @@ final class Download {
         return parts(manifest).stream().anyMatch(damagedAtSource::contains);
     }
 
+    void distrust(Manifest manifest) throws IOException {
+        parts(manifest).stream()
+                .filter(part -> part.getFileName().toString().contains("MANIFEST-"))
+                .forEach(damagedAtSource::add);
+    }
+
     /** What looked like a source's damage may have been the network's, or this disk's. */
     void forgetDamage() {
         damagedAtSource.clear();

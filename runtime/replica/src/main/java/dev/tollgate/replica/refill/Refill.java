@@ -118,6 +118,12 @@ public final class Refill {
         return best;
     }
 
+    /** Takes no checkpoint with the same list of tables again, while any other is on offer. */
+    public void refuse(Checkpoint copied, String why) throws IOException {
+        download.distrust(copied.manifest());
+        progress.stalled(why);
+    }
+
     /** Frees the disk of all that was copied and not moved away. */
     public void discard() throws IOException {
         download.delete();

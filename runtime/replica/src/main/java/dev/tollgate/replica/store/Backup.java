@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Copies a replica's folder, from another process, while the replica runs. The copy is a data folder as it stands: a
@@ -50,13 +51,24 @@ public final class Backup {
         if (latest != null) {
             latest.verify();
         }
-        LogSegments.verify(data.log());
+        long next = latest == null ? 0 : latest.position().index() + 1;
+        for (Segment segment : Segment.in(data.log())) {
+            segment.verify();
+            if (segment.first() > next) {
+                throw new DamagedFileException(segment.file(), "the entries before it are missing");
+            }
+            next = segment.isOpen() ? next : Math.max(next, segment.last() + 1);
+        }
     }
 
     /** Links keep the files alive during the slow copy. The log goes first, so that it reaches back to the checkpoint. */
     private static void freeze(DataFolder source, DataFolder frozen, int attempts) throws IOException {
         try {
-            link(List.of(source.identityFile()), frozen.root());
+            link(
+                    Stream.of(source.identityFile(), source.foundingFile())
+                            .filter(Files::exists)
+                            .toList(),
+                    frozen.root());
             List<Path> segments = Folders.list(source.log());
             link(segments, frozen.log());
             if (!segments.equals(Folders.list(source.log()))) {

@@ -1,31 +1,49 @@
 package dev.tollgate.replica.store;
 
-import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.replica.activity.Activity;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder that holds the whole state at one position of the log: the history's tables, the ledger, and the last day's activity.
+ * A folder that holds the whole state at one position of the log: the history's tables, the ledger, the voters, and the
+ * last day's activity.
  *
  * @param ledgerBytes the size of the one part that each checkpoint writes anew
  */
 public record Checkpoint(Path folder, Position position, List<Path> files, Manifest manifest, long ledgerBytes) {
     static final String LEDGER = "ledger.smile";
     private static final String ACTIVITY = "activity.smile";
+    private static final String VOTERS = "voters.smile";
+    private static final String TERMS = "terms.smile";
+    private static final Set<String> BESIDE_THE_HISTORY = Set.of(LEDGER, ACTIVITY, VOTERS, TERMS, Manifest.FILE);
+
+    /** What a replica saves beside the ledger and the history. */
+    public record Extras(
+            Activity.@Nullable Stored activity, @Nullable Voters voters, Terms terms) {
+        static final Extras NONE = new Extras(null, null, Terms.NONE);
+
+        void write(Path folder) throws IOException {
+            if (activity != null) {
+                CheckedFile.write(folder.resolve(ACTIVITY), activity);
+            }
+            if (voters != null) {
+                CheckedFile.write(folder.resolve(VOTERS), voters);
+            }
+            if (!terms.spans().isEmpty()) {
+                CheckedFile.write(folder.resolve(TERMS), terms);
+            }
+        }
+    }
 
     public static Checkpoint at(Path folder) throws IOException {
         // Release 0.1.0 left a digest beside each file that it received.
@@ -74,43 +92,62 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
         for (String name : fileNames()) {
             manifest.verify(folder.resolve(name));
         }
-        ledger();
+        verifyHistory();
+    }
+
+    /**
+     * Reads all but the tables and the activity. RocksDB checks each block of a table as it reads it, so a start takes no
+     * longer for a larger history.
+     */
+    void verifyForOpening() throws IOException {
+        for (String name : fileNames()) {
+            if (!isTable(folder.resolve(name)) && !name.equals(ACTIVITY)) {
+                manifest.verify(folder.resolve(name));
+            }
+        }
+        verifyHistory();
+    }
+
+    /** Checksums show only that it is as it was signed. */
+    public void verifyHistory() throws IOException {
+        HistoryCheck.require(folder, ledger().lastSeq());
     }
 
     static void writeLedger(Path folder, Snapshot ledger) throws IOException {
-        write(folder.resolve(LEDGER), ledger);
+        CheckedFile.write(folder.resolve(LEDGER), ledger);
     }
 
-    static void writeActivity(Path folder, Activity.Stored activity) throws IOException {
-        write(folder.resolve(ACTIVITY), activity);
+    public Terms terms() throws IOException {
+        return fileNames().contains(TERMS) ? CheckedFile.read(folder.resolve(TERMS), Terms.class) : Terms.NONE;
+    }
+
+    /** Null if an earlier release wrote it. */
+    public @Nullable Voters voters() throws IOException {
+        return fileNames().contains(VOTERS) ? CheckedFile.read(folder.resolve(VOTERS), Voters.class) : null;
+    }
+
+    /** Completes a copy of an earlier release's checkpoint, before it is moved into place. */
+    public Checkpoint with(Voters voters) throws IOException {
+        CheckedFile.write(folder.resolve(VOTERS), voters);
+        Map<String, Checksum> checksums = new TreeMap<>(manifest.files());
+        checksums.put(VOTERS, Checksum.of(folder.resolve(VOTERS)));
+        new Manifest(checksums).write(folder);
+        return at(folder);
     }
 
     public Snapshot ledger() throws IOException {
-        return read(folder.resolve(LEDGER), Snapshot.class);
+        return CheckedFile.read(folder.resolve(LEDGER), Snapshot.class);
     }
 
     /** Null if an earlier release wrote it, or the file is damaged: no decision rests on it, so it stops no start. */
     public Activity.@Nullable Stored activity() {
         Path file = folder.resolve(ACTIVITY);
         try {
-            return Files.exists(file) ? read(file, Activity.Stored.class) : null;
+            return Files.exists(file) ? CheckedFile.read(file, Activity.Stored.class) : null;
         } catch (IOException | UncheckedIOException fault) {
             LoggerFactory.getLogger(Checkpoint.class)
                     .warn("{} cannot be read, so the last day starts anew.", file, fault);
             return null;
-        }
-    }
-
-    /** GZIP is here for its checksum as much as for the size. */
-    private static void write(Path file, Object value) throws IOException {
-        try (OutputStream out = new QuickGzip(Files.newOutputStream(file))) {
-            out.write(Binary.encode(value));
-        }
-    }
-
-    private static <T> T read(Path file, Class<T> type) throws IOException {
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(file), 1 << 16)) {
-            return Binary.decode(in.readAllBytes(), type);
         }
     }
 
@@ -120,16 +157,9 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
             Path copy = target.resolve(file.getFileName());
             if (isTable(file)) {
                 Files.createLink(copy, file);
-            } else if (!file.endsWith(LEDGER) && !file.endsWith(ACTIVITY) && !file.endsWith(Manifest.FILE)) {
+            } else if (!BESIDE_THE_HISTORY.contains(file.getFileName().toString())) {
                 Files.copy(file, copy);
             }
-        }
-    }
-
-    private static final class QuickGzip extends GZIPOutputStream {
-        QuickGzip(OutputStream out) throws IOException {
-            super(out, 1 << 16);
-            def.setLevel(Deflater.BEST_SPEED);
         }
     }
 }

@@ -26,6 +26,10 @@ public final class Checkpoints {
         return all.isEmpty() ? null : Checkpoint.at(folder(all.get(0)));
     }
 
+    List<Path> foldersNewestFirst() throws IOException {
+        return newestFirst().stream().map(this::folder).toList();
+    }
+
     private List<Position> newestFirst() throws IOException {
         List<Position> found = new ArrayList<>();
         for (Path folder : Folders.list(data.checkpoints())) {
@@ -50,6 +54,7 @@ public final class Checkpoints {
 
     /** Completes a draft that holds the history's files. {@code known} has the checksums of its older tables. */
     Checkpoint publish(Path draft, Position position, Snapshot ledger, Manifest known) throws IOException {
+        HistoryCheck.requireBeforeSigning(draft, ledger.lastSeq());
         Checkpoint.writeLedger(draft, ledger);
         known.next(draft).write(draft);
         return adopt(draft, position);
@@ -58,11 +63,26 @@ public final class Checkpoints {
     /** Moves a whole checkpoint into place. */
     public Checkpoint adopt(Path whole, Position position) throws IOException {
         Files.createDirectories(data.checkpoints());
-        Folders.publish(whole, folder(position));
+        if (Files.exists(folder(position))) {
+            replace(whole, position);
+        } else {
+            Folders.publish(whole, folder(position));
+        }
         Checkpoint adopted = Checkpoint.at(folder(position));
         // A reader that has just listed the one before has yet to pin it.
         dropAllBut(2);
         return adopted;
+    }
+
+    /** The repair of a damaged one, in a cell that has logged nothing since. */
+    private synchronized void replace(Path whole, Position position) throws IOException {
+        Folders.syncAll(whole);
+        drop(position);
+        Folders.publish(whole, folder(position));
+    }
+
+    private void drop(Position position) throws IOException {
+        Folders.delete(Files.move(folder(position), data.scratch().resolve("dropped")));
     }
 
     /** The folder of a checkpoint, which is not dropped for that long. It may be gone already. */
@@ -76,7 +96,7 @@ public final class Checkpoints {
         pinnedUntilNanos.values().removeIf(until -> now - until > 0);
         for (Position old : newestFirst().stream().skip(newest).toList()) {
             if (!pinnedUntilNanos.containsKey(old)) {
-                Folders.delete(Files.move(folder(old), data.scratch().resolve("dropped")));
+                drop(old);
             }
         }
     }

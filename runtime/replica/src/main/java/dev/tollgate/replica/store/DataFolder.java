@@ -1,10 +1,12 @@
 package dev.tollgate.replica.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.transport.FoundingTicket;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a replica's folder. docs/storage.md describes it. */
 public record DataFolder(Path root, Identity identity) {
@@ -41,16 +45,26 @@ public record DataFolder(Path root, Identity identity) {
         if (!Files.isDirectory(root)) {
             // It will hold every tenant's queries.
             Files.setPosixFilePermissions(Files.createDirectories(root), PosixFilePermissions.fromString("rwx------"));
+            Folders.sync(requireNonNull(root.getParent()));
         }
-        FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (Files.exists(identityFile()) && !Files.exists(lockFile())) {
+            // A backup has no lock, and one of release 0.1 has no mark either.
+            Folders.sync(Files.write(backupMark(), new byte[0]));
+            Folders.sync(root);
+        }
+        FileChannel lock = FileChannel.open(lockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (lock.tryLock() == null) {
                 throw new IOException(root + " is in use by another replica. Stop that one first.");
             }
             checkOrLabel();
+            Seal.begin(this);
             Files.deleteIfExists(overrideFile());
+            Starts.dropIfOutdated(this);
             Folders.delete(scratch());
             Files.createDirectories(scratch());
+            Folders.replace(startsKeptMark(), Files::createFile);
+            Folders.sync(root);
             return lock;
         } catch (IOException | RuntimeException fault) {
             lock.close();
@@ -67,10 +81,29 @@ public record DataFolder(Path root, Identity identity) {
                         + identity.cluster() + ". Use the right folder, or restore the founding topology.");
             }
         } else {
-            Path draft = root.resolve(IDENTITY + ".draft");
-            Documents.write(draft, identity);
-            Folders.publish(draft, identityFile());
+            Folders.replace(identityFile(), draft -> Documents.write(draft, identity));
         }
+    }
+
+    private Path lockFile() {
+        return root.resolve("lock");
+    }
+
+    Path sealFile() {
+        return root.resolve("seal");
+    }
+
+    Path startsFile() {
+        return root.resolve("starts.smile");
+    }
+
+    /** It is in the scratch folder, so any start of an earlier release removes it. */
+    Path startsKeptMark() {
+        return scratch().resolve("starts-kept");
+    }
+
+    Path foundingFile() {
+        return root.resolve("founding.json");
     }
 
     Path identityFile() {
@@ -81,13 +114,20 @@ public record DataFolder(Path root, Identity identity) {
         return root.resolve("raft");
     }
 
-    private Path group() {
+    Path group() {
         return raft().resolve(identity.group().toString());
     }
 
     /** Ratis's log segments, term and vote. */
     public Path log() {
         return group().resolve("current");
+    }
+
+    /** Makes the names of Ratis's files survive a power loss. */
+    public void syncLogFolder() throws IOException {
+        for (Path folder = log(); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+            Folders.sync(folder);
+        }
     }
 
     public Path checkpoints() {
@@ -109,19 +149,31 @@ public record DataFolder(Path root, Identity identity) {
         return root.resolve("backup");
     }
 
-    /** Stands for a founding ticket that has been handed in, until the log has its first entry. */
+    /** Stands for a founding ticket that has been handed in, until the first entry is committed. */
     public Path founderMark() {
         return root.resolve("founder");
     }
 
-    /** Takes the ticket in, if there is one. It is gone from its folder before it can have any effect. */
+    /**
+     * Takes the ticket in, if there is one. It is gone from its folder before it can have any effect, and leaves a stub
+     * there, so that a copy of it founds the same cell no second time.
+     */
     public void redeem(Path ticket) throws IOException {
         if (!Files.exists(ticket)) {
             return;
         }
-        Folders.sync(Files.write(founderMark(), new byte[0]));
-        Folders.sync(root);
+        Path stub = FoundingTicket.stubOf(ticket);
+        byte[] cell = identity.group().toString().getBytes(UTF_8);
+        boolean used = Files.exists(stub) && Arrays.equals(Files.readAllBytes(stub), cell);
+        if (used) {
+            LoggerFactory.getLogger(DataFolder.class)
+                    .warn("{} is ignored, since {} shows that this cell has had its ticket.", ticket, stub);
+        } else {
+            Folders.sync(Files.write(founderMark(), new byte[0]));
+            Folders.sync(root);
+        }
         try {
+            Folders.sync(used ? stub : Files.write(stub, cell));
             remove(ticket);
         } catch (IOException fault) {
             remove(founderMark());

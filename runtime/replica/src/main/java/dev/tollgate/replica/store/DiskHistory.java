@@ -6,7 +6,6 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Lease;
-import dev.tollgate.replica.activity.Activity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,11 +158,11 @@ public final class DiskHistory implements History, AutoCloseable {
 
     /** Saves the history as it is now, with the ledger that goes with it, without making the caller wait. */
     public CompletableFuture<Checkpoint> checkpoint(Checkpoints into, Position position, Snapshot ledger) {
-        return checkpoint(into, position, ledger, null);
+        return checkpoint(into, position, ledger, Checkpoint.Extras.NONE);
     }
 
     public CompletableFuture<Checkpoint> checkpoint(
-            Checkpoints into, Position position, Snapshot ledger, Activity.@Nullable Stored activity) {
+            Checkpoints into, Position position, Snapshot ledger, Checkpoint.Extras extras) {
         record Draft(Path folder, WorkingCopy of) {}
         return inTurn(open -> {
                     Path folder = into.draft();
@@ -172,9 +171,7 @@ public final class DiskHistory implements History, AutoCloseable {
                 })
                 .thenApplyAsync(
                         draft -> use(open -> {
-                            if (activity != null) {
-                                Checkpoint.writeActivity(draft.folder, activity);
-                            }
+                            extras.write(draft.folder);
                             Checkpoint saved = into.publish(draft.folder, position, ledger, draft.of.checksums);
                             draft.of.checksums = saved.manifest();
                             return saved;

@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.function.CheckedConsumer;
 
 /** Work on whole folders. */
 public final class Folders {
@@ -58,5 +59,13 @@ public final class Folders {
         syncAll(draft);
         Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
         sync(requireNonNull(target.toAbsolutePath().getParent()));
+    }
+
+    /** Gives a file new content, in one step that survives a power loss. */
+    static void replace(Path file, CheckedConsumer<Path, IOException> writer) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        Files.deleteIfExists(draft);
+        writer.accept(draft);
+        publish(draft, file);
     }
 }

@@ -1,32 +1,30 @@
 package dev.tollgate.replica.store;
 
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Ratis syncs its files but never their folder, so a power loss could take a new segment or term away whole. */
 public final class LogFolderSync {
     private final DataFolder data;
+    private final File folder;
     private List<String> syncedNames = List.of();
     private long syncedTerm = -1;
 
     public LogFolderSync(DataFolder data) {
         this.data = data;
+        folder = data.log().toFile();
     }
 
     /** Call it before each sync of the log. A new term replaces a file under the same name. */
     public void syncIfChanged(long term) throws IOException {
-        String[] listed = data.log().toFile().list();
+        String[] listed = folder.list();
         if (listed == null) {
-            throw new IOException("cannot list " + data.log());
+            throw new IOException("cannot list " + folder);
         }
         List<String> names = List.of(listed);
         if (term != syncedTerm || !names.equals(syncedNames)) {
-            for (Path folder = data.log();
-                    folder != null && folder.startsWith(data.root());
-                    folder = folder.getParent()) {
-                Folders.sync(folder);
-            }
+            data.syncLogFolder();
             syncedNames = names;
             syncedTerm = term;
         }

@@ -1,15 +1,10 @@
 package dev.tollgate.replica.store;
 
-import dev.tollgate.formats.Binary;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 
 /** The checksums of a checkpoint's files, by name. A table that has none can be checked only block by block. */
 public record Manifest(Map<String, Checksum> files) {
@@ -18,18 +13,11 @@ public record Manifest(Map<String, Checksum> files) {
 
     static Manifest read(Path folder) throws IOException {
         Path file = folder.resolve(FILE);
-        if (!Files.exists(file)) {
-            return EMPTY;
-        }
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
-            return Binary.decode(in.readAllBytes(), Manifest.class);
-        }
+        return Files.exists(file) ? CheckedFile.read(file, Manifest.class) : EMPTY;
     }
 
     public void write(Path folder) throws IOException {
-        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(FILE)))) {
-            out.write(Binary.encode(this));
-        }
+        CheckedFile.write(folder.resolve(FILE), this);
     }
 
     /** That of the next checkpoint. A table keeps its first checksum, so that later damage is never blessed. */

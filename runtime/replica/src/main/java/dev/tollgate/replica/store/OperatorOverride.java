@@ -1,20 +1,32 @@
 package dev.tollgate.replica.store;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 
 /** Tells a waiting replica to go on with whichever others it can reach, though acknowledged records may be lost. */
 public final class OperatorOverride {
     private OperatorOverride() {}
 
-    /** Returns once the replica has obeyed. The order never outlives this call. */
+    /** Returns once the replica has obeyed. The order counts only while this call holds its lock. */
     public static void order(DataFolder data, Duration patience) throws IOException, InterruptedException {
-        Path order = Files.write(data.overrideFile(), new byte[0]);
+        Path order = data.overrideFile();
+        Path draft = order.resolveSibling(order.getFileName() + ".draft");
         long start = System.nanoTime();
         boolean unheard;
-        try {
+        try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE);
+                FileLock held = channel.lock()) {
+            Files.move(draft, order, StandardCopyOption.ATOMIC_MOVE);
             while (Files.exists(order) && System.nanoTime() - start < patience.toNanos()) {
                 Thread.sleep(50);
             }
@@ -24,6 +36,24 @@ public final class OperatorOverride {
         if (unheard) {
             throw new IOException("No replica in " + data.root()
                     + " is waiting: it is not running, or it has caught up. Nothing was changed.");
+        }
+    }
+
+    /** Whether there is an order, which is then used up. One whose command was interrupted or killed is no order. */
+    public static boolean take(DataFolder data) throws IOException {
+        try (FileChannel channel = FileChannel.open(data.overrideFile(), READ)) {
+            boolean awaited = isLocked(channel);
+            return Files.deleteIfExists(data.overrideFile()) && awaited;
+        } catch (NoSuchFileException none) {
+            return false;
+        }
+    }
+
+    private static boolean isLocked(FileChannel channel) throws IOException {
+        try {
+            return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+        } catch (OverlappingFileLockException byThisProcess) {
+            return true;
         }
     }
 }

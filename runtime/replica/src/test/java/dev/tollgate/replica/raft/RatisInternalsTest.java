@@ -1,23 +1,30 @@
 package dev.tollgate.replica.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Starts.Start;
+import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -48,6 +55,7 @@ class RatisInternalsTest {
 
     private RaftServer server;
     private LocalLog log;
+    private final Map<Long, Long> appliedTerms = new ConcurrentHashMap<>();
 
     @AfterEach
     void stop() throws IOException {
@@ -82,6 +90,31 @@ class RatisInternalsTest {
         assertThat(log.term()).isEqualTo(3);
     }
 
+    /** A new leader replaces the last entry, and at once sends a heartbeat that commits its own. */
+    @Test
+    void aHeartbeatNeverCommitsAnEntryThatIsAboutToBeReplaced() throws Exception {
+        start(TimeDuration.ONE_DAY);
+        for (long term = 2; term <= 400; term += 2) {
+            Position agreed = log.last();
+            follow(term - 1, "a", "b", "c");
+            AppendEntriesRequestProto replacing = firstEntry(term, agreed, "a", "b", "c");
+            long index = agreed.index() + 1;
+            AppendEntriesRequestProto heartbeat = replacing.toBuilder()
+                    .clearEntries()
+                    .setPreviousLog(
+                            RaftMessages.termIndex(new Position(term, index)).toProto())
+                    .setLeaderCommit(index)
+                    .build();
+
+            CompletableFuture.allOf(server.appendEntriesAsync(replacing), server.appendEntriesAsync(heartbeat))
+                    .join();
+            server.appendEntries(heartbeat);
+
+            await(() -> appliedTerms.containsKey(index));
+            assertThat(appliedTerms.get(index)).isEqualTo(term);
+        }
+    }
+
     @Test
     void aGrantedPreVoteCountsAsASignOfTheLeader() throws Exception {
         start(TimeDuration.ONE_DAY);
@@ -105,11 +138,25 @@ class RatisInternalsTest {
     void butNotWhileItsElectionsArePaused() throws Exception {
         start(TimeDuration.ONE_SECOND);
         follow(1, "b", "c", "d");
-        new Growth(log, null).guardNonVoter(new Members("a", Map.of(), "a"));
+        new Growth(log, null).guardNonVoter(new Members("a", Map.of(), "a"), false);
 
         await(() -> log.division().getInfo().isCandidate());
         Thread.sleep(500);
         follow(2, "a", "b", "c", "d");
+        assertThat(log.division().getInfo().isFollower()).isTrue();
+    }
+
+    @Test
+    void oneWhoseTimerFiredDuringThePauseIsAFollowerAfterIt() throws Exception {
+        start(TimeDuration.ONE_SECOND);
+        Growth growth = new Growth(log, null);
+        Members members = new Members("a", Map.of(), "a");
+        growth.guardNonVoter(members, true);
+        follow(1, "a", "b", "c");
+        await(() -> log.division().getInfo().isCandidate());
+
+        growth.guardNonVoter(members, false);
+
         assertThat(log.division().getInfo().isFollower()).isTrue();
     }
 
@@ -126,18 +173,54 @@ class RatisInternalsTest {
                 .isEqualTo(true);
     }
 
+    /** Release 0.1 sent what Ratis alone sends. */
+    @Test
+    void aProcessThatDoesNotNameItselfIsRefused() throws IOException {
+        start(TimeDuration.ONE_DAY);
+
+        assertThatThrownBy(() -> RaftMessages.sender(vote(1).getServerRequest()))
+                .hasMessageContaining("runs the first release");
+        assertThatThrownBy(() -> RaftMessages.status(server.requestVote(vote(1))))
+                .hasMessageContaining("runs the first release");
+    }
+
     @Test
     void anAddedFieldCrossesTheWireAndRatisPassesOverIt() throws IOException {
         start(TimeDuration.ONE_DAY);
         RequestVoteRequestProto plain = vote(1);
         RequestVoteRequestProto signed = RequestVoteRequestProto.parseFrom(plain.toBuilder()
-                .setServerRequest(RaftMessages.signed(plain.getServerRequest(), 42))
+                .setServerRequest(RaftMessages.signed(plain.getServerRequest(), 42, 7))
                 .build()
                 .toByteArray());
 
-        assertThat(RaftMessages.incarnation(signed.getServerRequest())).isEqualTo(42);
-        assertThat(RaftMessages.incarnation(plain.getServerRequest())).isEqualTo(RaftMessages.NO_INCARNATION);
+        assertThat(RaftMessages.sender(signed.getServerRequest())).isEqualTo(new Start(7, 42));
         assertThat(server.requestVote(signed).getServerReply().getSuccess()).isTrue();
+    }
+
+    @Test
+    void theVotersInANoticeAreTakenEvenFromADeposedLeaderAndForgottenAtAnEarlierEntry() throws IOException {
+        start(TimeDuration.ONE_DAY);
+        follow(2, "a", "b", "c");
+        server.installSnapshot(InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(vote(1).getServerRequest())
+                .setLeaderTerm(1)
+                .setNotification(InstallSnapshotRequestProto.NotificationProto.getDefaultInstance())
+                .setLastRaftConfigurationLogEntryProto(
+                        StoredVoters.entry(new Voters(9, List.of("a", "b", "c", "d", "e"), List.of())))
+                .build());
+        assertThat(log.voters()).hasSize(5);
+
+        server.appendEntries(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(vote(2).getServerRequest())
+                .setLeaderTerm(2)
+                .setLeaderCommit(-1)
+                .setPreviousLog(RaftMessages.termIndex(log.last()).toProto())
+                .addEntries(LogEntryProto.newBuilder()
+                        .setTerm(2)
+                        .setIndex(1)
+                        .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()))
+                .build());
+        assertThat(log.voters()).hasSize(3);
     }
 
     private void start(TimeDuration timeout) throws IOException {
@@ -151,7 +234,12 @@ class RatisInternalsTest {
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf("a"))
                 .setGroup(RaftGroup.valueOf(GROUP, List.of(peer("a"), peer("b"), peer("c"))))
-                .setStateMachine(new BaseStateMachine())
+                .setStateMachine(new BaseStateMachine() {
+                    @Override
+                    public void notifyTermIndexUpdated(long term, long index) {
+                        appliedTerms.put(index, term);
+                    }
+                })
                 .setProperties(properties)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
@@ -162,9 +250,12 @@ class RatisInternalsTest {
 
     /** Takes a new leader's first entry from "b". */
     private void follow(long term, String... voters) throws IOException {
+        server.appendEntries(firstEntry(term, log.last(), voters));
+    }
+
+    private AppendEntriesRequestProto firstEntry(long term, Position last, String... voters) {
         RaftConfigurationProto.Builder conf = RaftConfigurationProto.newBuilder();
         List.of(voters).forEach(name -> conf.addPeers(peer(name).getRaftPeerProto()));
-        Position last = log.last();
         AppendEntriesRequestProto.Builder append = AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(vote(term).getServerRequest())
                 .setLeaderTerm(term)
@@ -176,7 +267,7 @@ class RatisInternalsTest {
         if (!last.equals(Position.NONE)) {
             append.setPreviousLog(RaftMessages.termIndex(last).toProto());
         }
-        server.appendEntries(append.build());
+        return append.build();
     }
 
     /** From "b", whose log is as long. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,5 +61,33 @@ class DataFolderTest {
         Files.createFile(data.overrideFile());
         data.claim().close();
         assertThat(data.overrideFile()).doesNotExist();
+    }
+
+    @Test
+    void anOverrideWhoseCommandHasDiedIsNoOrder() throws IOException {
+        DataFolder data = new DataFolder(root, EU);
+        Files.createFile(data.overrideFile());
+
+        assertThat(OperatorOverride.take(data)).isFalse();
+        assertThat(data.overrideFile()).doesNotExist();
+    }
+
+    @Test
+    void theStartsOfOtherReplicasOutlastARestartButNotADowngrade() throws IOException {
+        DataFolder data = new DataFolder(root, EU);
+        Map<String, Starts.Start> starts = Map.of("r1", new Starts.Start(5, 7));
+        data.claim().close();
+        Starts.write(data, starts);
+        Folders.delete(data.scratch());
+        data.claim().close();
+        data.claim().close();
+        assertThat(Starts.read(data)).isEqualTo(starts);
+
+        // As any release does when it starts.
+        Folders.delete(data.scratch());
+        Files.createDirectory(data.scratch());
+
+        data.claim().close();
+        assertThat(Starts.read(data)).isEmpty();
     }
 }

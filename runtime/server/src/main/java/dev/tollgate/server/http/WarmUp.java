@@ -37,8 +37,8 @@ public final class WarmUp {
 
     /** Encodes and decodes them as the mesh would. */
     public static void carry(Request request, Answer answer) {
-        carry(new Envelope.Ask(0, 0, request, null, new Envelope.Commit(0, 0, 0)));
-        carry(new Envelope.Reply(0, 0, answer, null, new Envelope.Commit(0, 0, 0)));
+        carry(new Envelope.Ask(0, 0, request, null, new Envelope.Commit(0, 0, 0, 1)));
+        carry(new Envelope.Reply(0, 0, answer, null, new Envelope.Commit(0, 0, 0, 1)));
     }
 
     public static void carry(Message message) {

@@ -1,5 +1,6 @@
 package dev.tollgate.server.routing;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
@@ -72,8 +73,16 @@ public sealed interface Envelope {
             boolean firsthand,
             @Nullable Commit committed) implements Envelope {}
 
-    /** An entry of a cell's log that is committed. If all its replicas go back in time, other nodes still know of it. */
-    record Commit(int cell, long term, long index) {
+    /**
+     * An entry of a cell's log that is committed. If all its replicas go back in time, other nodes still know of it.
+     *
+     * @param stamp tells its term from another of the same number. Zero from the release before this one.
+     */
+    record Commit(
+            int cell,
+            long term,
+            long index,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stamp) {
         boolean follows(@Nullable Commit other) {
             return other == null || term > other.term || (term == other.term && index > other.index);
         }

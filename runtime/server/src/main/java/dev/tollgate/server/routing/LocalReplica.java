@@ -5,6 +5,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
+import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
@@ -46,11 +47,16 @@ public interface LocalReplica extends AutoCloseable {
         return Position.NONE;
     }
 
+    /** What tells that term from one of the same number on other disks. Zero if it is not known. */
+    default long stampOf(long term) {
+        return 0;
+    }
+
     /** A node has seen that entry of the cell's log committed. */
-    default void witnessed(String node, Position entry) {}
+    default void witnessed(String node, Position entry, long stamp) {}
 
     /** The other nodes have had their say since this one started. */
-    default void witnessesHeard() {}
+    default void witnessesHeard(Hearing hearing) {}
 
     void readdress(NodeConfig config);
 

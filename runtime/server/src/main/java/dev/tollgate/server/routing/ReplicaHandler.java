@@ -55,14 +55,14 @@ final class ReplicaHandler {
 
     private void witnessed(String node, Envelope.@Nullable Commit seen) {
         if (seen != null && seen.cell() == cell) {
-            replica.witnessed(node, new Position(seen.term(), seen.index()));
+            replica.witnessed(node, new Position(seen.term(), seen.index()), seen.stamp());
         }
     }
 
     /** A cell on old disks elects a leader and refuses everything. Its entries must not be held against the right disks. */
     private Envelope.@Nullable Commit committed() {
         Position entry = replica.committed();
-        return hasServed ? new Envelope.Commit(cell, entry.term(), entry.index()) : null;
+        return hasServed ? new Envelope.Commit(cell, entry.term(), entry.index(), replica.stampOf(entry.term())) : null;
     }
 
     private void serve(Envelope.Ask ask, Consumer<Envelope> back) {

@@ -99,8 +99,8 @@ public final class Switchboard implements Agent.Network {
                 loops.vertx(),
                 peers.serving().stream()
                         .filter(peer -> !Objects.equals(peer.cell(), config.cell()))
-                        .map(NodeConfig.Peer::name)
                         .toList(),
+                config.founding().cells().get(cell).sites(),
                 node -> send(node, call),
                 replica::witnessesHeard);
     }
@@ -193,7 +193,7 @@ public final class Switchboard implements Agent.Network {
         } else if (replica != null) {
             replica.receive(envelope, back);
             if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
-                witnessCall.heard(question.node());
+                witnessCall.heard(question.node(), question.seen() != null);
             }
         } else if (envelope instanceof Envelope.Tell tell) {
             agent.accept(tell.message());

@@ -35,6 +35,9 @@ final class Disks {
         cluster.pause(replica.name());
         try {
             copy(Path.of(replica.dataDir()), backup(replica));
+            // A seal would expose a copy of the files, though not a snapshot. A folder with none is sealed as it is
+            // found.
+            Files.deleteIfExists(backup(replica).resolve("seal"));
         } finally {
             cluster.resume(replica.name());
         }

@@ -1,0 +1,59 @@
+package dev.tollgate.replica.store;
+
+import com.fasterxml.jackson.databind.SerializationFeature;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.UUID;
+
+/**
+ * The configuration that a cell's log starts from. Under any other, the same records give other decisions, so every
+ * replica must have the same at every start. {@link Identity} covers only its cells and capacities.
+ */
+public final class Founding {
+    private final DataFolder data;
+    private final ClusterConfig configured;
+    private final String digest;
+
+    /** Refuses a folder that was founded on another. */
+    public Founding(DataFolder data, ClusterConfig configured) throws IOException {
+        this.data = data;
+        this.configured = configured;
+        digest = digest(configured);
+        if (!Files.exists(data.foundingFile())) {
+            return;
+        }
+        ClusterConfig stored = Json.parseReply(Files.readAllBytes(data.foundingFile()), ClusterConfig.class);
+        if (!digest(stored).equals(digest)) {
+            throw new InvalidInputException(
+                    "founding",
+                    "is not the topology that " + data.root() + " was founded on, so its decisions would change. Use"
+                            + " the right folder, or restore the founding topology, which is in " + data.foundingFile()
+                            + ".");
+        }
+    }
+
+    /** Call it once the other replicas have agreed, and before any entry is applied. */
+    public void store() throws IOException {
+        if (!Files.exists(data.foundingFile())) {
+            Folders.replace(data.foundingFile(), draft -> Files.write(draft, Json.bytes(configured)));
+        }
+    }
+
+    public String digest() {
+        return digest;
+    }
+
+    /** Replicas compare it, so it must be the same in every release. Where they stand is no part of it. */
+    private static String digest(ClusterConfig founding) throws IOException {
+        Object[] parts = {
+            founding.version(), founding.featureLevel(), founding.topology(), founding.resources(), founding.ownership()
+        };
+        byte[] sorted = Json.TOLERANT
+                .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                .writeValueAsBytes(Json.TOLERANT.convertValue(parts, Object.class));
+        return UUID.nameUUIDFromBytes(sorted).toString();
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tollgate.replica.store;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+
+/**
+ * One file of Ratis's log, as its name describes it.
+ *
+ * @param last {@link #OPEN} while it is being written
+ */
+public record Segment(Path file, long first, long last) {
+    private static final long OPEN = Long.MAX_VALUE;
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
+
+    /** In the order of the log. */
+    public static List<Segment> in(Path folder) throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        for (Path file : Folders.list(folder)) {
+            Matcher name = NAME.matcher(file.getFileName().toString());
+            if (name.matches()) {
+                long last = name.group(2) == null ? OPEN : Long.parseLong(name.group(2));
+                segments.add(new Segment(file, Long.parseLong(name.group(1)), last));
+            }
+        }
+        segments.sort(Comparator.comparingLong(Segment::first));
+        return segments;
+    }
+
+    public boolean isOpen() {
+        return last == OPEN;
+    }
+
+    /** Reads all of a closed one. The end of an open one may be torn by a write under way, so it passes. */
+    public void verify() throws IOException {
+        long entries = isOpen() ? 0 : read();
+        if (!isOpen() && entries != last - first + 1) {
+            throw new DamagedFileException(file, "it has only " + entries + " records");
+        }
+    }
+
+    private long read() throws IOException {
+        try {
+            return LogSegment.readSegmentFile(
+                    file.toFile(),
+                    LogSegmentPath.matchLogSegment(file).getStartEnd(),
+                    SizeInBytes.valueOf(file.toFile().length()),
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entry -> {});
+        } catch (FileNotFoundException cannotOpen) {
+            throw cannotOpen;
+        } catch (IOException | RuntimeException fault) {
+            throw new DamagedFileException(file, fault);
+        }
+    }
+}

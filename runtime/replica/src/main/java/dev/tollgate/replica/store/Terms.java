@@ -1,0 +1,57 @@
+package dev.tollgate.replica.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The terms of a cell's applied entries, which outlast the purging of its log. A cell whose disks all go back in time uses
+ * its terms again, so each is also known by a stamp: a random number of the process that led it.
+ */
+public record Terms(List<Span> spans) {
+    public static final Terms NONE = new Terms(List.of());
+
+    /** That of a term in which only Raft's own entries are known. */
+    public static final long NO_STAMP = 0;
+
+    public record Span(long term, long firstIndex, long stamp) {}
+
+    /** After one more applied entry. */
+    public Terms with(Position entry, long stamp) {
+        Span last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
+        if (last != null && last.term == entry.term() && (last.stamp != NO_STAMP || stamp == NO_STAMP)) {
+            return this;
+        }
+        List<Span> next = new ArrayList<>(spans);
+        if (last != null && last.term == entry.term()) {
+            next.set(next.size() - 1, new Span(last.term, last.firstIndex, stamp));
+        } else {
+            next.add(new Span(entry.term(), entry.index(), stamp));
+        }
+        return new Terms(List.copyOf(next));
+    }
+
+    public long stampOf(long term) {
+        for (int at = spans.size() - 1; at >= 0 && spans.get(at).term >= term; at--) {
+            if (spans.get(at).term == term) {
+                return spans.get(at).stamp;
+            }
+        }
+        return NO_STAMP;
+    }
+
+    /** Whether another process led that term here, or another term has that index. */
+    public boolean contradict(Position entry, long stamp) {
+        long own = stampOf(entry.term());
+        if (stamp != NO_STAMP && own != NO_STAMP && stamp != own) {
+            return true;
+        }
+        for (int at = spans.size() - 1; at >= 0; at--) {
+            Span span = spans.get(at);
+            if (span.firstIndex <= entry.index()) {
+                // The last span has no known end.
+                return at == spans.size() - 1 ? span.term > entry.term() : span.term != entry.term();
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tollgate.replica;
+
+import dev.tollgate.admission.Request;
+import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Segment;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
+class DamageTest {
+    private static final RaftTuning LONG_LOG = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16_000);
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aCheckpointWhoseListOfTablesIsCutShortIsNotOpened() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(0, 100);
+            cell.awaitAgreement();
+            cell.stop(0);
+            try (RandomAccessFile list =
+                    new RandomAccessFile(file(latest(cell, 0), "MANIFEST-").toFile(), "rw")) {
+                list.setLength(list.length() - 10);
+            }
+
+            cell.start(0);
+
+            cell.awaitAgreement();
+            TestCell.awaitTrue(() ->
+                    List.of(cell.folder(0).toFile().list()).stream().noneMatch(name -> name.startsWith("damaged-")));
+        }
+    }
+
+    @Test
+    void aLogThatHasLostItsBeginningIsFilledAgain() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, LONG_LOG, 0).startAll()) {
+            admitUntilSegments(cell, 0, 3);
+            cell.awaitAgreement();
+            cell.stop(0);
+            flipBit(cell.segments(0).get(0).file(), 20);
+
+            cell.start(0);
+
+            cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aFollowerCatchesUpThoughTheLogThatItNeedsHasRottedAtEveryOtherReplica() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, LONG_LOG, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.stop(2);
+            admitUntilSegments(cell, 0, 6);
+            cell.awaitAgreement();
+            for (int replica = 0; replica < 2; replica++) {
+                flipBit(cell.segments(replica).get(2).file(), 4000);
+            }
+            Segment rotten = cell.segments(0).get(2);
+
+            cell.start(2);
+
+            cell.awaitAgreement();
+            TestCell.awaitTrue(
+                    () -> !rotten.file().toFile().exists() && !cell.get(0).isDamaged());
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    @Test
+    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(0, 100);
+            cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
+            cell.awaitAgreement();
+            int follower = (cell.leader() + 1) % 3;
+
+            damageUntilFound(cell, follower);
+            TestCell.awaitTrue(() -> !cell.get(follower).isDamaged());
+
+            latest(cell, follower).verify();
+        }
+    }
+
+    @Test
+    void aLeaderWhoseDamageLastsMakesWay() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(0, 100);
+            cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            // Only a request for a checkpoint has this as text.
+            String group =
+                    DataFolder.existing(cell.folder(leader)).identity().group().toString();
+            cell.proxy(leader, (leader + 1) % 3).ban(group);
+            cell.proxy(leader, (leader + 2) % 3).ban(group);
+
+            damageUntilFound(cell, leader);
+
+            TestCell.awaitTrue(() -> !("r" + leader).equals(cell.get(leader).leader()));
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    /** A checkpoint that was under way may take the place of the damaged one. */
+    private static void damageUntilFound(TestCell cell, int replica) {
+        TestCell.awaitTrue(() -> {
+            Checkpoint latest = latest(cell, replica);
+            if (!cell.get(replica).isDamaged() && isSound(latest)) {
+                flipBit(file(latest, "OPTIONS-"), 100);
+            }
+            return cell.get(replica).isDamaged();
+        });
+    }
+
+    private static boolean isSound(Checkpoint checkpoint) {
+        try {
+            checkpoint.verify();
+            return true;
+        } catch (IOException damaged) {
+            return false;
+        }
+    }
+
+    private static void admitUntilSegments(TestCell cell, int replica, int count) {
+        TestCell.awaitTrue(() -> {
+            cell.admit("q" + cell.admitted().size() + "-", 20);
+            return cell.segments(replica).size() >= count;
+        });
+    }
+
+    private static Checkpoint latest(TestCell cell, int replica) {
+        try {
+            return new Checkpoints(DataFolder.existing(cell.folder(replica))).latest();
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    private static Path file(Checkpoint checkpoint, String prefix) {
+        return checkpoint.files().stream()
+                .filter(file -> file.getFileName().toString().startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void flipBit(Path file, long offset) {
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            bytes.seek(offset);
+            int old = bytes.read();
+            bytes.seek(offset);
+            bytes.write(old ^ 4);
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+}

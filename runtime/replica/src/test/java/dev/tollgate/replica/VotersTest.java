@@ -1,0 +1,133 @@
+package dev.tollgate.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Request;
+import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.Checksum;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two founders are a majority of three, and the other three replicas are a majority of five. */
+class VotersTest {
+    @TempDir
+    Path root;
+
+    /** A backup takes that file before the checkpoint, and a power loss may undo its renaming. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFounderWhoseFileOfVotersMissedTheGrowthDoesNotLeadTwo(boolean ofAnEarlierRelease) throws IOException {
+        try (TestCell cell = foundedByThree()) {
+            Path file = DataFolder.existing(cell.folder(2)).log().resolve("raft-meta.conf");
+            byte[] three = Files.readAllBytes(file);
+            growAndForget(cell);
+            int leader = cell.leader();
+            assertThat(leader).isNotEqualTo(2);
+
+            cell.stop(2);
+            Files.write(file, three);
+            if (ofAnEarlierRelease) {
+                removeVoters(cell, 2);
+            }
+            cell.start(2);
+            cell.awaitAgreement();
+
+            int partner = leader == 0 ? 1 : 0;
+            cell.cutOff(List.of(partner));
+            cell.admit("ahead", 1);
+            TestCell.awaitCommitted(cell.get(2), cell.get(leader).committed());
+            cell.decideWithout(List.of(partner, 2), "contested");
+        }
+    }
+
+    @Test
+    void aCopyOfAnEarlierReleasesCheckpointGetsTheLeadersVoters() throws IOException {
+        try (TestCell cell = foundedByThree()) {
+            cell.stop(2);
+            cell.empty(2);
+            cell.admitUntilPurged(cell.leader(), 0);
+            cell.awaitAgreement();
+            removeVoters(cell, 0);
+            removeVoters(cell, 1);
+            cell.start(2);
+            cell.awaitAgreement();
+
+            Checkpoint copied = latest(cell, 2);
+            copied.verify();
+            assertThat(copied.hasAllChecksums()).isTrue();
+            assertThat(copied.voters().current()).containsExactly("r0", "r1", "r2");
+        }
+    }
+
+    /** Only the leader and the newcomers store the change. It then wins again, by the other founders' votes. */
+    @Test
+    void aLeaderThatIsElectedDuringTheGrowthStillNeedsTheFounders() throws IOException {
+        try (TestCell cell = foundedByThree()) {
+            int leader = cell.leader();
+            List<Integer> others = List.of((leader + 1) % 3, (leader + 2) % 3);
+            cell.admit("early-entry", 1);
+            cell.proxy(leader, 3).ban("early-entry");
+            cell.grow();
+            TestCell.awaitTrue(cell.proxy(leader, 3)::hasEnforcedBan);
+
+            others.forEach(founder -> cell.setCut(founder, true));
+            others.forEach(founder -> cell.proxy(leader, founder).ban("late-entry"));
+            cell.get(leader).request(new Request.Submit(Samples.query("late-entry"), 10_000), answer -> {});
+            cell.proxy(leader, 3).ban(null);
+            TestCell.awaitTrue(() -> cell.get(3).obstacle() == null || !leads(cell, leader));
+            TestCell.awaitTrue(() -> !leads(cell, leader));
+
+            for (int founder : others) {
+                cell.proxy(leader, founder).setCut(false);
+                cell.proxy(founder, leader).setCut(false);
+            }
+            TestCell.awaitTrue(() -> leads(cell, leader));
+            cell.decideWithout(List.of(leader, 3, 4), "contested");
+        }
+    }
+
+    private static boolean leads(TestCell cell, int replica) {
+        return Objects.equals(cell.get(replica).leader(), "r" + replica);
+    }
+
+    private TestCell foundedByThree() throws IOException {
+        TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).foundedWith(3);
+        cell.start(0, 1, 2);
+        cell.admit("founded", 5);
+        cell.awaitAgreement();
+        return cell;
+    }
+
+    /** Afterwards no entry that names the voters is left in replica 2's log. */
+    private static void growAndForget(TestCell cell) throws IOException {
+        cell.grow();
+        cell.awaitAgreement();
+        cell.admit("grown", 5);
+        cell.admitUntilPurged(2, cell.get(cell.leader()).committed().index());
+    }
+
+    /** Leaves the checkpoint as an earlier release wrote it. */
+    private static void removeVoters(TestCell cell, int replica) throws IOException {
+        Checkpoint latest = latest(cell, replica);
+        Map<String, Checksum> files = new HashMap<>(latest.manifest().files());
+        files.remove("voters.smile");
+        new Manifest(files).write(latest.folder());
+        Files.deleteIfExists(latest.folder().resolve("voters.smile"));
+    }
+
+    private static Checkpoint latest(TestCell cell, int replica) throws IOException {
+        return new Checkpoints(DataFolder.existing(cell.folder(replica))).latest();
+    }
+}

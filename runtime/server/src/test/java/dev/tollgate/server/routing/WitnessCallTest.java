@@ -1,0 +1,65 @@
+package dev.tollgate.server.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.formats.Binary;
+import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.testing.KnownBug;
+import dev.tollgate.transport.NodeConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The cell has the sites a, b and c. Each has an agent of the same name, and so has another cell's site, far. */
+class WitnessCallTest {
+    private static final List<NodeConfig.Peer> NODES = Stream.of("a", "b", "c", "far")
+            .map(site -> new NodeConfig.Peer(site, NodeConfig.Role.AGENT, site, null, "127.0.0.1:1", null, null))
+            .toList();
+
+    private final WitnessCall call = new WitnessCall();
+
+    @Test
+    void silenceIsNotEnoughNorIsANodeThatRestartedWithTheCell() {
+        assertThat(hearing(false)).isEqualTo(Hearing.NOT_YET);
+        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+
+        call.heard("a", false);
+
+        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+    }
+
+    @Test
+    void oneThatRemembersIsEnoughOnceTheOthersHaveHadTheirTime() {
+        call.heard("far", true);
+
+        assertThat(hearing(false)).isEqualTo(Hearing.NOT_YET);
+        assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
+    }
+
+    @Test
+    void ifAllAnswerNothingIsAwaited() {
+        NODES.forEach(node -> call.heard(node.name(), false));
+
+        assertThat(hearing(false)).isEqualTo(Hearing.ENOUGH);
+    }
+
+    @Test
+    @KnownBug("J1")
+    void aSilentNodeIsAwaitedWhileItIsTheOnlyOneThatMayRemember() {
+        Stream.of("a", "b", "far").forEach(node -> call.heard(node, false));
+
+        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+    }
+
+    @Test
+    void aSightingOfTheLastReleaseHasNoStamp() {
+        byte[] old = Binary.encode(Map.of("cell", 1, "term", 2, "index", 3));
+
+        assertThat(Binary.decode(old, Envelope.Commit.class)).isEqualTo(new Envelope.Commit(1, 2, 3, 0));
+    }
+
+    private Hearing hearing(boolean timeIsUp) {
+        return call.hearing(NODES, List.of("a", "b", "c"), timeIsUp);
+    }
+}
