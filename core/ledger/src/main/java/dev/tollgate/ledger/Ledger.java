@@ -110,6 +110,10 @@ public final class Ledger {
         return true;
     }
 
+    public boolean hasLevel(int featureLevel) {
+        return accounts.estate().hasLevel(featureLevel);
+    }
+
     public LedgerView books() {
         return accounts.books(leases.clockMs(), leases.size(), replaced.size(), progress);
     }

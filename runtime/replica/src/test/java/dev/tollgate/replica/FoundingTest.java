@@ -9,20 +9,23 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
+import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Founding;
 import dev.tollgate.replica.store.Identity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Under a lower limit on leases, the same log would give other decisions. */
 class FoundingTest {
     @TempDir
     Path root;
 
+    /** Under a lower limit on leases, the same log would give other decisions. */
     @Test
     void neitherAFolderNorTheOtherReplicasTakeAnotherFoundingTopology() throws IOException {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
@@ -41,6 +44,31 @@ class FoundingTest {
             cell.refound(wrong -> right);
             cell.start(2);
             cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aBackupOfAnotherClusterThatWasFoundedAlikeIsRefused() throws IOException {
+        try (TestCell twin = new TestCell(root.resolve("twin"), 3, TestCell.PLAIN, 0).startAll();
+                TestCell cell = new TestCell(root.resolve("real"), 3, TestCell.PLAIN, 0).startAll()) {
+            twin.admit("foreign", 1);
+            cell.admit("q", 5);
+            for (int replica = 0; replica < 3; replica++) {
+                for (Path folder : List.of(twin.folder(replica), cell.folder(replica))) {
+                    TestCell.awaitTrue(() -> Files.exists(folder.resolve("origin.smile")));
+                }
+            }
+            cell.stop(0);
+            cell.empty(0);
+            Backup.take(DataFolder.existing(twin.folder(0)), cell.folder(0));
+
+            cell.start(0);
+
+            assertThat(cell.get(0).stopped())
+                    .failsWithin(Duration.ofSeconds(60))
+                    .withThrowableThat()
+                    .withMessageContaining("of another cluster");
+            cell.assertKeeps(cell.admitted());
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
@@ -169,6 +170,9 @@ final class LedgerMachine extends BaseStateMachine {
                 : Binary.decode(bytes.toByteArray(), Batch.class);
         Applied applied = now.ledger.apply(batch);
         now.history.endBatch();
+        if (now.ledger.hasLevel(FeatureLevel.TWO)) {
+            terms = terms.withOrigin(stampOf(entry));
+        }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         if (applied == null) {
             listener.lost(batch.epoch());

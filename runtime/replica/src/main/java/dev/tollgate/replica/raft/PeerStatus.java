@@ -21,6 +21,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param listed how many replicas its configuration file lists
      * @param starts its stored {@link Roster}. Null from the release before this one, which passes over it.
      * @param founding the digest of what its log starts from. Null likewise.
+     * @param origin what tells its cell from one that was founded alike, or zero
      */
     record Details(
             boolean leads,
@@ -31,7 +32,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             Contact contact,
             Callback callback,
             @Nullable Map<String, Start> starts,
-            @Nullable String founding) {}
+            @Nullable String founding,
+            long origin) {}
 
     /**
      * How far the restart rule lets it take part.

@@ -65,7 +65,7 @@ public final class Backup {
     private static void freeze(DataFolder source, DataFolder frozen, int attempts) throws IOException {
         try {
             link(
-                    Stream.of(source.identityFile(), source.foundingFile())
+                    Stream.of(source.identityFile(), source.foundingFile(), source.originFile())
                             .filter(Files::exists)
                             .toList(),
                     frozen.root());

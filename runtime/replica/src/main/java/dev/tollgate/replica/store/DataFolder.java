@@ -102,6 +102,10 @@ public record DataFolder(Path root, Identity identity) {
         return scratch().resolve("starts-kept");
     }
 
+    Path originFile() {
+        return root.resolve("origin.smile");
+    }
+
     Path foundingFile() {
         return root.resolve("founding.json");
     }

@@ -6,6 +6,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.util.UUID;
 
 /**
@@ -16,12 +17,14 @@ public final class Founding {
     private final DataFolder data;
     private final ClusterConfig configured;
     private final String digest;
+    private volatile long origin;
 
     /** Refuses a folder that was founded on another. */
     public Founding(DataFolder data, ClusterConfig configured) throws IOException {
         this.data = data;
         this.configured = configured;
         digest = digest(configured);
+        origin = storedOrigin(data);
         if (!Files.exists(data.foundingFile())) {
             return;
         }
@@ -39,6 +42,26 @@ public final class Founding {
     public void store() throws IOException {
         if (!Files.exists(data.foundingFile())) {
             Folders.replace(data.foundingFile(), draft -> Files.write(draft, Json.bytes(configured)));
+        }
+    }
+
+    private static long storedOrigin(DataFolder data) throws IOException {
+        try {
+            return CheckedFile.read(data.originFile(), Long.class);
+        } catch (NoSuchFileException | DamagedFileException untilTheLogGivesIt) {
+            return Terms.NO_STAMP;
+        }
+    }
+
+    /** See {@link Terms#origin}. It has a file of its own, since a start applies nothing before it has met the others. */
+    public long origin() {
+        return origin;
+    }
+
+    public void keepOrigin(long applied) throws IOException {
+        if (applied != Terms.NO_STAMP && applied != origin) {
+            Folders.replace(data.originFile(), draft -> CheckedFile.write(draft, applied));
+            origin = applied;
         }
     }
 

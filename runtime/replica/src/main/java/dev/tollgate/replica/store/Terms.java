@@ -6,12 +6,16 @@ import java.util.List;
 /**
  * The terms of a cell's applied entries, which outlast the purging of its log. A cell whose disks all go back in time uses
  * its terms again, so each is also known by a stamp: a random number of the process that led it.
+ *
+ * @param origin the stamp of the first batch that left the ledger at feature level 2. It tells this cell from any other
+ *     that was founded alike.
  */
-public record Terms(List<Span> spans) {
-    public static final Terms NONE = new Terms(List.of());
+public record Terms(List<Span> spans, long origin) {
 
     /** That of a term in which only Raft's own entries are known. */
     public static final long NO_STAMP = 0;
+
+    public static final Terms NONE = new Terms(List.of(), NO_STAMP);
 
     public record Span(long term, long firstIndex, long stamp) {}
 
@@ -27,7 +31,11 @@ public record Terms(List<Span> spans) {
         } else {
             next.add(new Span(entry.term(), entry.index(), stamp));
         }
-        return new Terms(List.copyOf(next));
+        return new Terms(List.copyOf(next), origin);
+    }
+
+    public Terms withOrigin(long stamp) {
+        return origin == NO_STAMP ? new Terms(spans, stamp) : this;
     }
 
     public long stampOf(long term) {
