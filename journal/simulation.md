@@ -158,11 +158,15 @@ The check now allows that only for the whole loan, 60 s or more after the owner 
 | `testing/spin/check --full loans` | 2 | 3 | 3 | 36,714,134 |
 | likewise, `terms.pml` for a quota | 1 | 2 | | 74,993,417 |
 
-## Two seeds that still fail
+## Two checks that were wrong
 
-`simulate --first 9200001 --seeds 100000` at 0deb2b9d, the first such run with guarantees and budgets in the estates, fails on two. Neither is fixed.
+With only these two changes, both seeds pass on the last release.
 
-- 9224101, `NeverOverbooked`. An admission that was proposed just before its cell stopped for 94 s is committed when the cell returns, 3 s after the owner wrote the loan off. Its holder
-  has been promised nothing, and the check means to leave such an admission out. But it learns an admission's claims only after it has judged the event, so it counts this one. The fault
-  seems to be the check's. The seed has not been run with that mended, so what the holder is then told has not been seen.
-- 9247399, `AllCapacityReturns`. After all faults, the query that takes a whole site is refused as `unreachable`. Not examined.
+| seed | what the check got wrong | now |
+| --- | --- | --- |
+| 9224101 | An admission was committed 3 s after its loan was written off, and its holder was promised nothing. `NeverOverbooked` means to leave that out, but learned its claims only after it had judged the event. | It takes the owners from the topology under which the query was admitted. The rule is the same. |
+| 31000520 | `EveryQueryEnds` waited for a cell that was fenced by mistake to take its new sites into use. No other cell listens to it, so they could never settle. | Such a cell must only end its leases. The others are held to all that they were. |
+
+The second had hidden a fault: that cell had made a version after logging its own fence, and told the operator that it was in force. `OneConfigPerVersion` now forbids that.
+
+Seed 9247399 showed [a real fault](bug-L11-far-site-with-guarantee.md).

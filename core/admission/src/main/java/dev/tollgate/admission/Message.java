@@ -60,15 +60,25 @@ public sealed interface Message {
             implements Message {}
 
     /**
-     * Where the sender's log stands. The first release sends none.
+     * Where the sender's log stands. The first release sends none, and the second nothing from {@code bounds} on.
      *
      * @param events how many its history has
      * @param seen the furthest that it has seen the receiver's log
      * @param formerUse by move, the most that it has in use or on loan under the old index
-     * @param bounds by move, the most that all cells together have in use under the old index. The last release sends none.
+     * @param bounds by move, the most that all cells together have in use under the old index
+     * @param formerReserved by move, what its own queries hold under the old index
+     * @param hears the cells that are not silent to it
+     * @param day that of its last batch. It bills no earlier one again.
      */
     record Status(
-            Lineage lineage, long events, Lineage.@Nullable Mark seen, long[] formerUse, long @Nullable [] bounds) {}
+            Lineage lineage,
+            long events,
+            Lineage.@Nullable Mark seen,
+            long[] formerUse,
+            long @Nullable [] bounds,
+            long @Nullable [] formerReserved,
+            @Nullable List<Integer> hears,
+            @Nullable Long day) {}
 
     /**
      * By the owner's resources, in order.
@@ -79,6 +89,7 @@ public sealed interface Message {
      * @param draining the lines whose reservations and loans exceed a lowered capacity; null for none
      * @param standing how much of each quota the receiver should hold, used or not; null for none
      * @param term null until the receiver has been granted one
+     * @param promised all that the owner has reserved, booked or lent. The last release sends none.
      */
     record Offer(
             long[] lent,
@@ -87,9 +98,10 @@ public sealed interface Message {
 
             int @Nullable [] draining,
             long @Nullable [] standing,
-            @Nullable Grant term) {
+            @Nullable Grant term,
+            long @Nullable [] promised) {
         public Offer withUsedByOthers(long[] other) {
-            return new Offer(lent, other, allowance, draining, standing, term);
+            return new Offer(lent, other, allowance, draining, standing, term, promised);
         }
     }
 
@@ -107,10 +119,12 @@ public sealed interface Message {
      * @param need what the borrower has reserved or planned
      * @param warm whether it has used the resource lately, and would like a float
      * @param term repeated until it is granted
+     * @param lacking the part of the need that is for bookings which wait for more of a loan. The last release sends none.
      */
     record Demand(
             long[] returned,
             long[] need,
             boolean[] warm,
-            @Nullable TermRequest term) {}
+            @Nullable TermRequest term,
+            long @Nullable [] lacking) {}
 }

@@ -30,8 +30,8 @@ import org.junit.jupiter.api.Test;
 
 /** Orders of events that once broke a promise. The leader is that of cell 1 of 4, and cell n owns only site sn. */
 class LateInputsTest implements Outbox {
-    private static final Message.Status STATUS =
-            new Message.Status(new Lineage(List.of(), new Lineage.Mark(1, 0, 0)), 0, null, new long[0], new long[0]);
+    private static final Message.Status STATUS = new Message.Status(
+            new Lineage(List.of(), new Lineage.Mark(1, 0, 0)), 0, null, new long[0], new long[0], null, null, null);
 
     private static final Topology TOPOLOGY = topology(1);
     private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 4, 3));
@@ -169,9 +169,10 @@ class LateInputsTest implements Outbox {
                 TOPOLOGY.sites(), List.of(), List.of(new TenantLimit(TenantLimit.OTHERS, maxCores, null, null)));
         ClusterConfig next = wanted.equals(config.topology()) ? config : config.amend(wanted);
         long[] lent = {0, 5000};
-        Message.Grant grant = new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of()), 0, 0, null);
-        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant);
-        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null);
+        Message.Grant grant =
+                new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of(), null), 0, 0, null);
+        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null);
+        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null, null);
         leader.receive(
                 new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], STATUS),
                 now);
@@ -231,17 +232,19 @@ class LateInputsTest implements Outbox {
     }
 
     @Test
-    void underLastingOverloadUnderOnePercentWaitForNews() {
-        int slow = 0;
-        for (int i = 0; i < 3000; i++) {
+    void underLastingOverloadEachRefusalWaitsForNewsAndNoLonger() {
+        for (int i = 0; i < 30; i++) {
             hearOfUse(10_000);
             List<Answer> answers = send(new Request.Submit(
                     Query.of("q" + i + "@s1", 10, List.of(Input.of(List.of("s0"), 1, 1))), 10_000));
             settle();
-            slow += answers.isEmpty() ? 1 : 0;
-            passWithLiveSites(50);
+            passWithLiveSites(300);
+            assertThat(answers).isEmpty();
+            hearOfUse(10_000);
+            passWithLiveSites(300);
+            settle();
+            assertThat(answers).hasSize(1);
         }
-        assertThat(slow).isEqualTo(1);
     }
 
     @Test
@@ -325,11 +328,11 @@ class LateInputsTest implements Outbox {
 
     /** The sender lets this cell keep all that it has lent, once the cell uses it. */
     private void hear(int cell, long lent, long returned, ClusterConfig config, List<Integer> fenced, long used) {
-        TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of());
+        TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of(), null);
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
         Message.Offer offer =
-                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant);
-        Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null);
+                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null);
+        Message.Demand demand = new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null, null);
         long version = config == null ? 1 : config.version();
         leader.receive(
                 new Message.Gossip(cell, 1, ++now, version, config, fenced, offer, demand, new double[0], STATUS), now);

@@ -37,6 +37,7 @@ final class Accounts {
         capacityInForce = snapshot.capacityInForce().clone();
         custody = snapshot.custody();
         raises = snapshot.raises();
+        dateMs = snapshot.dateMs();
         reserved = new long[estate.resourceCount()];
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }
@@ -47,6 +48,10 @@ final class Accounts {
         if (estate.hasLevel(FeatureLevel.TWO)) {
             fences = fences.datedAt(timeMs);
         }
+    }
+
+    long dateMs() {
+        return dateMs;
     }
 
     Loans loans() {
@@ -95,8 +100,15 @@ final class Accounts {
         for (int i = 0; i < claims.size(); i++) {
             int index = claims.resources()[i];
             Resource resource = estate.resource(index);
-            if (claims.amounts()[i] > spare(index) + freed.amountOf(index)) {
+            long more = claims.amounts()[i] - freed.amountOf(index);
+            boolean takesNothingNew = more <= 0 && freed.amountOf(index) > 0 && estate.hasLevel(FeatureLevel.TWO);
+            if (more > spare(index) && !takesNothingNew) {
                 return resource.name() + " has no room";
+            }
+            if (isPastItsPeriod(resource)
+                    && reserved[index] + claims.amounts()[i]
+                            > loans.terms().share(index).open()) {
+                return "the loan of " + resource.name() + " was for an earlier period";
             }
         }
         return null;
@@ -144,7 +156,8 @@ final class Accounts {
             return new Outcome.Refused("that much of the loan is not idle");
         }
         if (borrower != cell && fenced(borrower)) {
-            if (!loans.leasesRanOut(cell, borrower, fences, clockMs)) {
+            if (loans.lent(resource, borrower) - total
+                    < loans.stillInUse(estate, resource, borrower, fences, clockMs)) {
                 return new Outcome.Refused("the fenced cell's leases may still run");
             }
             BillingPeriod period = BillingPeriod.of(estate.resource(resource).name());
@@ -213,6 +226,10 @@ final class Accounts {
         custody = custody.drained(move);
     }
 
+    void vacated(int other, List<Integer> moves) {
+        custody = custody.vacatedBy(other, moves);
+    }
+
     void writeCharter() {
         events.write((seq, time) -> new Event.Amend(seq, time, estate.charter()));
     }
@@ -224,6 +241,14 @@ final class Accounts {
                 ? resource.capacity() - custody.withheld(index) - loans.outstanding(index)
                 : loans.outstanding(index, cell);
         return holding - reserved[index];
+    }
+
+    /** The owner may have taken such a loan back, all but its standing share. */
+    private boolean isPastItsPeriod(Resource resource) {
+        return resource.owner() != cell
+                && resource.isBudget()
+                && estate.hasLevel(FeatureLevel.TWO)
+                && !loans.terms().coversSpending(resource, dateMs);
     }
 
     private void enforceCapacityIfDrained(int index) {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param epoch names one spell of leadership, and is higher than that of every earlier one
  * @param seq 0 opens the epoch
- * @param timeMs the leader's wall clock, which only labels events
+ * @param timeMs the date, which labels events and puts bills into their days
  */
 public record Batch(long epoch, long seq, long timeMs, List<Entry> entries) {
     /** A new leader commits this first, and starts from the books that applying it gives. */

@@ -1,8 +1,16 @@
 package dev.tollgate.ledger;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an agent's monotonic clock showed. Two readings of one clock tell how much time passed between them. A stored format.
  *
  * @param clock names one run of the agent
+ * @param dateMs by its wall clock, which only helps to date events. The last release sends none.
  */
-public record ClockReading(long clock, long micros) {}
+public record ClockReading(
+        long clock, long micros, @Nullable Long dateMs) {
+    public ClockReading(long clock, long micros) {
+        this(clock, micros, null);
+    }
+}

@@ -9,7 +9,9 @@ import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +31,10 @@ public record Custody(
     /**
      * What this cell knows of an index that a move has closed.
      *
-     * @param sinceMs the lease time at which it logged that a fenced cell's leases end in {@code leasesEndInS}
+     * @param sinceMs the lease time at which it logged the move in this form, with the operator's latest word
+     * @param vacated the cells that have said that they hold nothing under it. They cannot take more.
      */
-    public record Closing(long sinceMs, long leasesEndInS, boolean drained) {}
+    public record Closing(long sinceMs, Ownership.Move move, List<Integer> vacated, boolean drained) {}
 
     public Custody {
         closings = requireNonNullElse(closings, List.of());
@@ -48,7 +51,7 @@ public record Custody(
         }
         Ownership.Move move = estate.moves().get(number);
         return estate.resource(move.to()).owner() == cell && move.to() < inheritedAtMs.length
-                ? new Closing(inheritedAtMs[move.to()], move.leasesEndInS(), false)
+                ? new Closing(inheritedAtMs[move.to()], move, List.of(), false)
                 : null;
     }
 
@@ -88,8 +91,22 @@ public record Custody(
     }
 
     Custody drained(int move) {
+        return changing(List.of(move), old -> new Closing(old.sinceMs, old.move, List.of(), true));
+    }
+
+    Custody vacatedBy(int cell, List<Integer> moves) {
+        return changing(
+                moves,
+                old -> new Closing(
+                        old.sinceMs,
+                        old.move,
+                        Stream.concat(old.vacated.stream(), Stream.of(cell)).toList(),
+                        old.drained));
+    }
+
+    private Custody changing(List<Integer> moves, UnaryOperator<Closing> change) {
         List<Closing> changed = new ArrayList<>(closings);
-        changed.set(move, new Closing(closings.get(move).sinceMs, closings.get(move).leasesEndInS, true));
+        moves.forEach(move -> changed.set(move, change.apply(closings.get(move))));
         return new Custody(settledSites, settledResources, withheld, inheritedAtMs, changed);
     }
 
@@ -102,9 +119,9 @@ public record Custody(
         for (Ownership.Move move : estate.moves()) {
             Closing known = all.size() < closings.size() ? closings.get(all.size()) : null;
             all.add(
-                    known != null && (known.drained || known.leasesEndInS == move.leasesEndInS())
+                    known != null && (known.drained || known.move.equals(move))
                             ? known
-                            : new Closing(clockMs, move.leasesEndInS(), false));
+                            : new Closing(clockMs, move, known == null ? List.of() : known.vacated, false));
         }
         return new Custody(settledSites, settledResources, withheld, inheritedAtMs, all);
     }

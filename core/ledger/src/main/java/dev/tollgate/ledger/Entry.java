@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Settle.class, name = "settle"),
     @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
     @JsonSubTypes.Type(value = Entry.Drained.class, name = "drained"),
+    @JsonSubTypes.Type(value = Entry.Vacated.class, name = "vacated"),
+    @JsonSubTypes.Type(value = Entry.KeepLoan.class, name = "keep_loan"),
+    @JsonSubTypes.Type(value = Entry.DayBegun.class, name = "day_begun"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
 public sealed interface Entry {
@@ -48,14 +51,17 @@ public sealed interface Entry {
      *
      * @param guaranteed by site, the millicores that come out of the tenant's guarantees
      * @param carried what it takes over from the query that it replaces, of resources that have moved since
+     * @param paidMicroUsd the part of its bill that the query which it replaces has paid
      */
     record Admit(
             Query query,
             Decision.Admission decision,
             @Nullable Map<String, Long> guaranteed,
-            @Nullable Claims carried) implements Entry {
+            @Nullable Claims carried,
+            @Nullable Long paidMicroUsd)
+            implements Entry {
         public Admit(Query query, Decision.Admission decision) {
-            this(query, decision, null, null);
+            this(query, decision, null, null, null);
         }
     }
 
@@ -94,6 +100,9 @@ public sealed interface Entry {
     /** The borrower logs the term that it was granted, for its next leader. */
     record HoldTerm(int owner, Terms.Held term) implements Entry {}
 
+    /** Every cell had fenced the owner before the term ran out, so none can ever hear that the loan has lapsed. */
+    record KeepLoan(int owner) implements Entry {}
+
     /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
     record WriteOff(int borrower) implements Entry {}
 
@@ -127,6 +136,12 @@ public sealed interface Entry {
 
     /** Nothing is in use under the index that this move closed. Moves are numbered as the topology lists them. */
     record Drained(int move) implements Entry {}
+
+    /** That cell holds nothing under the indexes that these moves closed, so its queries need never be outwaited there. */
+    record Vacated(int cell, List<Integer> moves) implements Entry {}
+
+    /** Every cell has begun this day, so none can spend in an earlier one what the release of its bills frees. */
+    record DayBegun(long day) implements Entry {}
 
     /** What the prices have learned, for the next leader. The ledger only keeps the latest. */
     record Note(double[] figures) implements Entry {}

@@ -55,7 +55,7 @@ final class Lapses {
         Map<Integer, Long> pinned = term.pinned(clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
-            if (LoanRule.of(accounts.estate().resource(resource)).lapses()) {
+            if (term.lapses(accounts.estate().resource(resource), accounts.dateMs())) {
                 accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
             }
         }
@@ -87,6 +87,10 @@ final class Lapses {
         loans.setTerms(loans.terms().holding(owner, term));
     }
 
+    void keep(int owner) {
+        loans.setTerms(loans.terms().keeping(owner));
+    }
+
     /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */
     void assumeTerm(int borrower) {
         if (borrower != cell
@@ -112,8 +116,11 @@ final class Lapses {
     }
 
     private boolean restsOnTerm(Snapshot.HeldLease lease, int owner) {
+        Estate estate = accounts.estate();
         return Arrays.stream(lease.claims().resources())
-                .mapToObj(accounts.estate()::resource)
-                .anyMatch(resource -> resource.owner() == owner && !(lease.onShare() && resource.isTenantQuota()));
+                .anyMatch(index -> estate.resource(index).owner() == owner
+                        && !loans.terms().isLeftToHeir(index, estate)
+                        && !(lease.restsOnShareOf(index)
+                                && estate.resource(index).isTenantQuota()));
     }
 }

@@ -18,6 +18,12 @@ final class Leases {
         private long deadlineMs;
         long pinnedMs;
         boolean onShare;
+
+        @Nullable
+        Claims someShares;
+
+        @Nullable
+        Transfer transfer;
         /** Leases with one deadline form a ring, in the order of their scheduling. */
         private Held earlier = this;
 
@@ -33,7 +39,7 @@ final class Leases {
         }
 
         Snapshot.HeldLease stored() {
-            return new Snapshot.HeldLease(id, claims, lengthMs, deadlineMs, pinnedMs, onShare);
+            return new Snapshot.HeldLease(id, claims, lengthMs, deadlineMs, pinnedMs, onShare, someShares, transfer);
         }
     }
 
@@ -49,6 +55,8 @@ final class Leases {
             Held held = new Held(stored.id(), stored.claims(), stored.lengthMs());
             held.pinnedMs = stored.pinnedMs();
             held.onShare = stored.onShare();
+            held.someShares = stored.someShares();
+            held.transfer = stored.transfer();
             byId.put(held.id, held);
             schedule(held, stored.deadlineMs());
         }

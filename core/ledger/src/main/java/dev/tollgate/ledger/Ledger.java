@@ -105,8 +105,11 @@ public final class Ledger {
         if (events.tally().events() == 0) {
             accounts.writeCharter();
         }
-        accounts.moveTo(timeMs);
-        spending.moveTo(timeMs);
+        // An opening has one machine's word for the date, since its leader has yet to hear any other.
+        if (batchSeq > 0 || accounts.dateMs() == 0 || !accounts.estate().hasLevel(FeatureLevel.TWO)) {
+            accounts.moveTo(timeMs);
+            spending.moveTo(timeMs);
+        }
         return true;
     }
 
@@ -137,7 +140,8 @@ public final class Ledger {
                 spending.stored(),
                 view.fences().dateMs(),
                 replaced.stored(),
-                view.raises());
+                view.raises(),
+                view.dateMs());
     }
 
     private Outcome apply(Entry entry) {
@@ -192,6 +196,12 @@ public final class Ledger {
             accounts.withhold(withhold.resource(), withhold.amount());
         } else if (entry instanceof Entry.Drained drained) {
             accounts.drained(drained.move());
+        } else if (entry instanceof Entry.Vacated vacated) {
+            accounts.vacated(vacated.cell(), vacated.moves());
+        } else if (entry instanceof Entry.KeepLoan keep) {
+            lapses.keep(keep.owner());
+        } else if (entry instanceof Entry.DayBegun begun) {
+            spending.begunEverywhere(begun.day());
         } else if (entry instanceof Entry.Seen seen) {
             progress = progress.having(seen.marks());
         } else if (entry instanceof Entry.WentBack) {
@@ -222,11 +232,16 @@ public final class Ledger {
         }
         claims =
                 claims.plus(TenantClaims.ofPools(accounts.estate(), tenant, admission.placement(), admit.guaranteed()));
-        Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, admission.placement());
         Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query.tenant());
         if (query.replaces() != null && old == null) {
             return new Outcome.Refused("the query that it replaces is not held by its tenant");
         }
+        long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
+        long billed = TenantClaims.microUsd(admission.placement()) - paid;
+        if (paid < 0 || billed < 0 || paid > (old == null || old.transfer == null ? 0 : old.transfer.microUsd())) {
+            return new Outcome.Refused("it counts on more than was paid, or than its bill");
+        }
+        Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, billed);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
         Claims carried = requireNonNullElse(admit.carried(), Claims.NONE);
         if (carried.size() > 0) {
@@ -247,8 +262,12 @@ public final class Ledger {
         spending.add(bill, timeMs);
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
         held.decided = new Decided(query, admission, null);
+        if (accounts.estate().hasLevel(FeatureLevel.TWO)) {
+            held.transfer = Transfer.of(query, admission.placement(), leases.clockMs());
+        }
         replaced.tryToRestOnShares(held);
-        events.write((seq, time) -> new Event.Admit(seq, time, query.id(), query, admission));
+        events.write((seq, time) -> new Event.Admit(
+                seq, time, query.id(), query, admission, paid == 0 ? null : Double.valueOf(paid / 1e6)));
         changed.add(held.stored());
         return found(held, true);
     }

@@ -2,6 +2,7 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import java.util.List;
 
@@ -10,7 +11,7 @@ import java.util.List;
  *
  * @param reserved what this cell's admissions hold, by resource
  * @param clockMs lease time
- * @param dateMs by the wall clock of the last batch's leader
+ * @param dateMs that of the last batch
  * @param replacedLeases how many still keep their room, since their holders may not have heard
  * @param raises the latest first
  */
@@ -28,9 +29,13 @@ public record LedgerView(
         LogProgress progress,
         Custody custody,
         List<GuaranteeRaise> raises) {
-    /** A version that this cell never saw may have raised any capacity, and the next lowered it again. */
+    /** A version that this cell never saw may have raised a capacity, and the next lowered it again. */
     public static boolean mayBeLowered(int resource, Estate before, Estate after) {
-        return after.charter().version() > before.charter().version() + 1
+        long version = before.charter().version();
+        boolean inBetween = before.hasLevel(FeatureLevel.TWO)
+                ? after.charter().owners().loweredIn().getOrDefault(resource, 0L) > version
+                : after.charter().version() > version + 1;
+        return inBetween
                 || after.resource(resource).capacity()
                         < before.resource(resource).capacity();
     }
@@ -50,9 +55,9 @@ public record LedgerView(
                 > estate.resource(resource).capacity();
     }
 
-    /** Whether a fenced cell's leases have all run out, so that what it borrowed is in nobody's use. */
-    public boolean reclaimable(int borrower) {
-        return loans.leasesRanOut(cell, borrower, fences, clockMs);
+    /** What leases of a fenced cell may still hold of its loan. */
+    public long stillInUse(int resource, int borrower) {
+        return loans.stillInUse(estate, resource, borrower, fences, clockMs);
     }
 
     /** Whether the resource is a budget of which the fenced cell may have spent some in the present period. */
@@ -61,8 +66,8 @@ public record LedgerView(
         return period != null && !fences.spentNothingIn(period, fenced, dateMs);
     }
 
-    /** Lease time until a fenced cell's loans are {@link #reclaimable}. */
-    public long reclaimableInMs(int borrower) {
+    /** Lease time until none of a fenced cell's loan is {@link #stillInUse}. */
+    public long reclaimableInMs(int resource, int borrower) {
         long leftMs =
                 Math.max(0, Fences.runOutAtMs(fences.atMs()[borrower], loans.longestLeaseS(cell, borrower)) - clockMs);
         Terms.Granted term = loans.terms().grantedTo(borrower);
@@ -70,7 +75,7 @@ public record LedgerView(
             return leftMs;
         }
         return term.request().pins().stream()
-                .filter(pin -> pin.untilMs() != TermRequest.FOR_EVER)
+                .filter(pin -> pin.resource() == resource && pin.untilMs() != TermRequest.FOR_EVER)
                 .mapToLong(pin -> term.untilPassedMs(pin.untilMs(), clockMs))
                 .reduce(Math.max(leftMs, term.remainingMs(clockMs)), Math::max);
     }

@@ -14,7 +14,7 @@ import dev.tollgate.model.Resource;
  * SHARED_POOL    yes          yes      none             likewise
  * GUARANTEE      no           yes      none             likewise
  * QUOTA          yes          yes      half             likewise
- * BUDGET         yes          no       all              when the day or month is over
+ * BUDGET         yes          later    part of a fifth  when the day or month is over
  * </pre>
  *
  * A site that has pools is lent with them, core for core.
@@ -42,8 +42,8 @@ public enum LoanRule {
         return this != GUARANTEE;
     }
 
-    /** The borrower may have spent all that it has of a budget, and money does not come back. */
-    public boolean lapses() {
+    /** The borrower may have spent all that it has of a budget, so that lapses only once the day or month is over. */
+    public boolean lapsesWithTheTerm() {
         return this != BUDGET;
     }
 
@@ -51,7 +51,7 @@ public enum LoanRule {
         return this == SHARED_POOL || this == GUARANTEE;
     }
 
-    /** How much of its loan a borrower may go on using while the owner is lost. */
+    /** How much of its loan a borrower may go on using while the owner is lost. Of a budget it is what is lent ahead. */
     public long standingShare(Resource resource, Estate estate) {
         if (resource.capacity() == Estate.UNLIMITED) {
             return 0;
@@ -59,7 +59,8 @@ public enum LoanRule {
         return switch (this) {
             case SITE_OR_LINK, SHARED_POOL, GUARANTEE -> 0;
             case QUOTA -> resource.capacity() / 2;
-            case BUDGET -> estate.hasLevel(FeatureLevel.TWO) ? resource.capacity() : 0;
+            case BUDGET ->
+                estate.hasLevel(FeatureLevel.TWO) ? resource.capacity() / 5 / Math.max(1, estate.cellCount() - 1) : 0;
         };
     }
 }

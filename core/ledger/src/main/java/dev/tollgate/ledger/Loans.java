@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -81,12 +82,26 @@ public final class Loans {
         return Math.max(USUAL_LEASE_S, longestLeaseS[owner][borrower]);
     }
 
-    /** Whether nothing can still run on what a fenced cell borrowed, its standing shares included. */
-    boolean leasesRanOut(int owner, int borrower, Fences fences, long clockMs) {
+    /**
+     * How much of a fenced cell's loan may still be in use. Its standing shares are free once its term and usual leases have
+     * run out, but the last release frees nothing before all its long leases have too.
+     */
+    long stillInUse(Estate estate, int resource, int borrower, Fences fences, long clockMs) {
         Terms.Granted term = terms.grantedTo(borrower);
-        return fences.has(borrower)
-                && clockMs >= Fences.runOutAtMs(fences.atMs()[borrower], longestLeaseS(owner, borrower))
-                && (term == null || term.over(clockMs));
+        long all = outstanding(resource, borrower);
+        if (!fences.has(borrower)
+                || clockMs
+                        < Fences.runOutAtMs(
+                                fences.atMs()[borrower],
+                                longestLeaseS(estate.resource(resource).owner(), borrower))) {
+            return all;
+        } else if (term == null || term.over(clockMs)) {
+            return 0;
+        }
+        long standing = term.standing().getOrDefault(resource, 0L);
+        return standing > 0 && term.remainingMs(clockMs) == 0 && estate.hasLevel(FeatureLevel.TWO)
+                ? Math.min(all, term.pinned(clockMs).getOrDefault(resource, 0L) - standing)
+                : all;
     }
 
     void setLent(int resource, int borrower, long total) {

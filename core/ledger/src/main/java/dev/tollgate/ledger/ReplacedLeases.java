@@ -31,7 +31,7 @@ final class ReplacedLeases {
         String successor = "";
 
         Claims successorsClaims = Claims.NONE;
-        boolean successorOnShare;
+        Claims successorsShares = Claims.NONE;
 
         /** What is reserved here on top of that, and what of it rests on standing shares. */
         Claims kept = Claims.NONE;
@@ -58,7 +58,8 @@ final class ReplacedLeases {
             Leases.Held successor = leases.find(stored.successor());
             Line line = lines.computeIfAbsent(stored.successor(), id -> new Line());
             extend(line, stored.lease(), stored.successor(), successor == null ? Claims.NONE : successor.claims);
-            line.successorOnShare = successor != null && successor.onShare;
+            line.successorsShares =
+                    successor == null ? Claims.NONE : successor.stored().onShares();
             all.add(line);
         }
         // Once each, since a release would find the accounts half built.
@@ -81,7 +82,7 @@ final class ReplacedLeases {
         Line line = lineOf(held.id);
         shares.tryToRest(held, line == null ? Claims.NONE : line.keptOnShare);
         if (line != null) {
-            line.successorOnShare = held.onShare;
+            line.successorsShares = held.stored().onShares();
             recount(line);
         }
     }
@@ -103,6 +104,7 @@ final class ReplacedLeases {
         Line line = lineOf(id);
         if (line != null && line.successor.equals(id)) {
             line.successorsClaims = Claims.NONE;
+            line.successorsShares = Claims.NONE;
             recount(line);
         }
     }
@@ -154,7 +156,7 @@ final class ReplacedLeases {
         line.replaced.add(old);
         line.successor = successor;
         line.successorsClaims = successorsClaims;
-        line.successorOnShare = false;
+        line.successorsShares = Claims.NONE;
         lines.put(old.id(), line);
         lines.put(successor, line);
         byDeadline.add(old);
@@ -178,8 +180,10 @@ final class ReplacedLeases {
         accounts.reserve(line.kept);
         accounts.release(before);
         shares.count(line.keptOnShare, -1);
-        line.keptOnShare = most(line.replaced.stream().filter(HeldLease::onShare))
-                .less(line.successorOnShare ? line.successorsClaims : Claims.NONE);
+        line.keptOnShare = line.replaced.stream()
+                .map(HeldLease::onShares)
+                .reduce(Claims.NONE, Claims::max)
+                .less(line.successorsShares);
         shares.count(line.keptOnShare, 1);
     }
 

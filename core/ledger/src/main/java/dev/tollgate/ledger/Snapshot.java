@@ -7,6 +7,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of a ledger but its history. It is a stored format.
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
  * @param capacityInForce by resource; only the cell's own are kept up
  * @param fencedAtMs with {@code fencedOnMs}, the {@link Fences}
  * @param leases in the order in which they would expire
+ * @param dateMs that of the last batch, or 0
  */
 public record Snapshot(
         ClusterConfig charter,
@@ -31,8 +33,9 @@ public record Snapshot(
         List<Spending.Spent> spent,
         long[] fencedOnMs,
         List<ReplacedLease> replaced,
-        List<GuaranteeRaise> raises) {
-    /** The first release stored none of the last six, and the second none of the last three. */
+        List<GuaranteeRaise> raises,
+        long dateMs) {
+    /** The first release stored none of the last seven, and the second none of the last four. */
     public Snapshot {
         fencedOnMs = requireNonNullElse(fencedOnMs, new long[0]);
         replaced = requireNonNullElse(replaced, List.of());
@@ -46,9 +49,29 @@ public record Snapshot(
      * One live reservation.
      *
      * @param pinnedMs the lease time until which the owners of all that it borrows have agreed to leave that out
-     * @param onShare whether its borrowed quotas rest on their standing shares
+     * @param onShare whether all its borrowed quotas rest on their standing shares
+     * @param someShares if only some do, its claims on those
+     * @param transfer null if it has no bill, or was admitted below level 2
      */
-    public record HeldLease(String id, Claims claims, long lengthMs, long deadlineMs, long pinnedMs, boolean onShare) {}
+    public record HeldLease(
+            String id,
+            Claims claims,
+            long lengthMs,
+            long deadlineMs,
+            long pinnedMs,
+            boolean onShare,
+            @Nullable Claims someShares,
+            @Nullable Transfer transfer) {
+        /** For one of its borrowed quotas. */
+        public boolean restsOnShareOf(int quota) {
+            return onShares().amountOf(quota) > 0;
+        }
+
+        /** Of these claims, those on borrowed quotas rest on standing shares. */
+        Claims onShares() {
+            return onShare ? claims : requireNonNullElse(someShares, Claims.NONE);
+        }
+    }
 
     /**
      * A lease that has ended, but whose holder may not have heard of its replacement.
@@ -87,6 +110,7 @@ public record Snapshot(
                 List.of(),
                 fences.dateMs(),
                 List.of(),
-                List.of());
+                List.of(),
+                0);
     }
 }

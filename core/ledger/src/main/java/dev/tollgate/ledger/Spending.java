@@ -12,8 +12,8 @@ import java.util.TreeMap;
  * cell's. It is released when its day or month is over, and not with its lease.
  */
 public final class Spending {
-    /** The last period's bills stay reserved this far into the next, for cells whose clocks are behind. */
-    static final long CLOCK_ERROR_MS = 60_000;
+    /** The last period's bills stay reserved this far into the next, unless every cell is known to have begun that. */
+    public static final long CLOCK_ERROR_MS = 60_000;
 
     /**
      * One budget's bills. It is a stored format.
@@ -64,6 +64,13 @@ public final class Spending {
         }
     }
 
+    void begunEverywhere(long begun) {
+        if (begun == day) {
+            byResource.replaceAll((resource, spent) -> withoutEarlier(spent));
+            byResource.values().removeIf(spent -> spent.amount == 0);
+        }
+    }
+
     /** A date that goes back releases nothing. One that was far ahead must not hold the bills until it comes. */
     private Spent movedTo(Spent spent, long timeMs) {
         BillingPeriod period = periodOf(spent.resource);
@@ -71,11 +78,12 @@ public final class Spending {
         Spent moved = now > spent.period
                 ? new Spent(spent.resource, now, 0, spent.earlier + spent.amount)
                 : new Spent(spent.resource, Math.min(spent.period, now + 1), spent.amount, spent.earlier);
-        if (moved.earlier == 0 || period.at(timeMs - CLOCK_ERROR_MS) < moved.period) {
-            return moved;
-        }
-        accounts.release(Claims.of(moved.resource, moved.earlier));
-        return new Spent(moved.resource, moved.period, moved.amount, 0);
+        return moved.earlier == 0 || period.at(timeMs - CLOCK_ERROR_MS) < moved.period ? moved : withoutEarlier(moved);
+    }
+
+    private Spent withoutEarlier(Spent spent) {
+        accounts.release(Claims.of(spent.resource, spent.earlier));
+        return new Spent(spent.resource, spent.period, spent.amount, 0);
     }
 
     private BillingPeriod periodOf(int resource) {

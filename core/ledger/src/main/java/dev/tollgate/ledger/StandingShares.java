@@ -1,7 +1,7 @@
 package dev.tollgate.ledger;
 
-import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +20,7 @@ final class StandingShares {
         cell = snapshot.cell();
         this.accounts = accounts;
         loans = accounts.loans();
-        snapshot.leases().stream().filter(HeldLease::onShare).forEach(lease -> count(lease.claims(), 1));
+        snapshot.leases().forEach(lease -> count(lease.onShares(), 1));
     }
 
     Outcome open(long version, List<Integer> resources) {
@@ -50,7 +50,7 @@ final class StandingShares {
     }
 
     /**
-     * Rests a lease that is granted or renewed on the shares, if its borrowed quotas all fit them.
+     * Rests a lease that is granted or renewed on each share that it fits. The last release rests it on all or none.
      *
      * @param inherited the part of the shares that is kept for those that it has replaced
      */
@@ -58,21 +58,23 @@ final class StandingShares {
         if (held.onShare || loans.terms().shares().isEmpty()) {
             return;
         }
-        Claims quotas = borrowedQuotas(held.claims);
-        for (int claim = 0; claim < quotas.size(); claim++) {
-            int quota = quotas.resources()[claim];
-            if (used.getOrDefault(quota, 0L) - inherited.amountOf(quota) + quotas.amounts()[claim]
-                    > loans.terms().share(quota).open()) {
-                return;
-            }
+        Claims resting = held.stored().onShares();
+        Claims others = borrowedQuotas(held.claims).less(resting);
+        Claims fitting = others.map((quota, amount) -> used.getOrDefault(quota, 0L) - inherited.amountOf(quota) + amount
+                        <= loans.terms().share(quota).open()
+                ? amount
+                : 0);
+        boolean all = fitting.size() == others.size();
+        if (fitting.size() > 0 && (all || accounts.estate().hasLevel(FeatureLevel.TWO))) {
+            held.onShare = all;
+            held.someShares = all ? null : resting.plus(fitting);
+            count(fitting, 1);
         }
-        held.onShare = quotas.size() > 0;
-        count(quotas, 1);
     }
 
     void released(Leases.Held held) {
-        if (held.onShare) {
-            count(held.claims, -1);
+        if (!used.isEmpty()) {
+            count(held.stored().onShares(), -1);
         }
     }
 

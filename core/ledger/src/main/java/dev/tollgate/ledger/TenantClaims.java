@@ -36,15 +36,23 @@ public final class TenantClaims {
         return claims;
     }
 
-    /** The planned bill, rounded up, on each budget that the tenant has. */
+    /** The planned bill, rounded up. */
+    public static long microUsd(Placement placement) {
+        return (long) Math.ceil(placement.usd() * 1e6);
+    }
+
+    /** The planned bill, on each budget that the tenant has. */
     public static Claims ofBill(Estate estate, TenantLimit tenant, Placement placement) {
+        return ofBill(estate, tenant, microUsd(placement));
+    }
+
+    public static Claims ofBill(Estate estate, TenantLimit tenant, long microUsd) {
         Claims claims = Claims.NONE;
         if (tenant.maxDailyUsd() == null && tenant.maxMonthlyUsd() == null) {
             return claims;
         }
         for (BillingPeriod period : BillingPeriod.values()) {
             if (period.capOf(tenant) != null) {
-                long microUsd = (long) Math.ceil(placement.usd() * 1e6);
                 claims = claims.plus(claim(estate, period.budgetName(tenant.name()), microUsd));
             }
         }

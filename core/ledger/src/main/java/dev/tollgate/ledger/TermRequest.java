@@ -1,6 +1,8 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.BillingPeriod;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A borrower's request that an owner leave its loans alone for another {@link Terms#TERM_MS}. It says all that must stay
@@ -10,23 +12,36 @@ import java.util.List;
  * @param lapses how many of the owner's write-offs the borrower has logged
  * @param version of the topology from which the standing shares among the pins follow
  * @param clockMs the borrower's lease time
+ * @param dateMs the borrower's. In later periods it spends only its standing share of a budget. Null below level 2.
  */
-public record TermRequest(long leader, long stamp, long lapses, long version, long clockMs, List<Pin> pins) {
+public record TermRequest(
+        long leader,
+        long stamp,
+        long lapses,
+        long version,
+        long clockMs,
+        List<Pin> pins,
+        @Nullable Long dateMs) {
     /** The end of a quota's standing share. */
     public static final long FOR_EVER = Long.MAX_VALUE;
 
     /** Stands in for a request that never came. Any real one follows it, and its write-off ends every lease. */
-    static final TermRequest ASSUMED = new TermRequest(-1, 0, 0, 0, 1L << 60, List.of());
+    static final TermRequest ASSUMED = new TermRequest(-1, 0, 0, 0, 1L << 60, List.of(), null);
 
     /** So much of a resource stays out until that time of the borrower's lease clock. */
     public record Pin(int resource, long amount, long untilMs) {}
 
     /** Enough to name it, and to count its term. */
     public TermRequest withoutPins() {
-        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of());
+        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of(), dateMs);
     }
 
     public boolean follows(TermRequest other) {
         return leader > other.leader || (leader == other.leader && stamp > other.stamp);
+    }
+
+    /** Whether its borrower may spend all of a loan of such a budget on that date. */
+    public boolean covers(BillingPeriod period, long thenMs) {
+        return dateMs != null && period.at(thenMs) <= period.at(dateMs);
     }
 }

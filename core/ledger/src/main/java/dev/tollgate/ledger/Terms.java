@@ -1,7 +1,11 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +19,18 @@ import org.jspecify.annotations.Nullable;
  * @param lapsesHeard by owner, how many of its write-offs this cell has logged
  * @param shares by borrowed quota or budget
  * @param held by owner
+ * @param kept by fenced owner, whether its loan is past lapsing
  */
 public record Terms(
         Map<Integer, Granted> granted,
         Map<Integer, Long> lapsesHeard,
         Map<Integer, Share> shares,
-        Map<Integer, Held> held) {
+        Map<Integer, Held> held,
+        Map<Integer, Boolean> kept) {
     /** Outlasts any election or restart of the owner, and still gives the room back within two minutes. */
     public static final long TERM_MS = 90_000;
 
-    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of());
+    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     /** The owner's clock may run this much faster than the borrower's. */
     private static final double CLOCK_RATE_ERROR = 0.01;
@@ -70,6 +76,13 @@ public record Terms(
             return pinnedPast(TermRequest.FOR_EVER - 1);
         }
 
+        /** Whether the loan of that resource lapses with the term. A budget's does once the term's period is over everywhere. */
+        public boolean lapses(Resource resource, long dateMs) {
+            BillingPeriod period = BillingPeriod.of(resource.name());
+            return period == null
+                    || (request.dateMs() != null && !request.covers(period, dateMs - Spending.CLOCK_ERROR_MS));
+        }
+
         private Map<Integer, Long> pinnedPast(long passedMs) {
             Map<Integer, Long> pinned = new HashMap<>();
             for (TermRequest.Pin pin : request.pins()) {
@@ -105,6 +118,7 @@ public record Terms(
 
     public Terms {
         held = requireNonNullElse(held, Map.of());
+        kept = requireNonNullElse(kept, Map.of());
     }
 
     public @Nullable Granted grantedTo(int borrower) {
@@ -124,20 +138,36 @@ public record Terms(
         return shares.getOrDefault(resource, Share.NONE);
     }
 
+    /** Whether this cell may spend all that it has borrowed of the budget on that date, and not just its standing share. */
+    public boolean coversSpending(Resource budget, long dateMs) {
+        Held term = held.get(budget.owner());
+        return term != null && term.request.covers(requireNonNull(BillingPeriod.of(budget.name())), dateMs);
+    }
+
+    /** Whether what this cell holds of the resource needs no term: its heir withholds that for as long as it is in use. */
+    public boolean isLeftToHeir(int resource, Estate estate) {
+        return !estate.isOpen(resource)
+                && kept.containsKey(estate.resource(resource).owner());
+    }
+
     Terms granting(int borrower, Granted term) {
-        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held);
+        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept);
     }
 
     Terms hearing(int owner, long lapses) {
-        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held);
+        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept);
     }
 
     Terms sharing(Map<Integer, Share> changed) {
-        return new Terms(granted, lapsesHeard, with(shares, changed), held);
+        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept);
     }
 
     Terms holding(int owner, Held term) {
-        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)));
+        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept);
+    }
+
+    Terms keeping(int owner) {
+        return new Terms(granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)));
     }
 
     private static <V> Map<Integer, V> with(Map<Integer, V> map, Map<Integer, V> changes) {

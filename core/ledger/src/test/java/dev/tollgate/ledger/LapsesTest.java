@@ -22,7 +22,7 @@ class LapsesTest {
     void anOwnerTakesBackWhatIsNoLongerPinned(double afterS, double left) {
         List<TermRequest.Pin> pins = List.of(
                 new TermRequest.Pin(FRA, 30_000, 200_000), new TermRequest.Pin(FRA, 10_000, TermRequest.FOR_EVER));
-        cells.apply(new Entry.GrantTerm(NA, new TermRequest(1, 1, 0, 1, 0, pins)));
+        cells.apply(new Entry.GrantTerm(NA, new TermRequest(1, 1, 0, 1, 0, pins, null)));
         cells.apply(new Entry.Lent(FRA, NA, 80_000));
         cells.pass(afterS);
         cells.apply(new Entry.WriteOff(NA));
@@ -39,10 +39,10 @@ class LapsesTest {
     })
     void afterAWriteOffOnlyANewRequestThatKnowsOfItOpensTheLoan(
             String name, long leader, long stamp, long lapses, boolean opens) {
-        cells.apply(new Entry.GrantTerm(NA, new TermRequest(1, 5, 0, 1, 0, List.of())));
+        cells.apply(new Entry.GrantTerm(NA, new TermRequest(1, 5, 0, 1, 0, List.of(), null)));
         cells.pass(93);
         cells.apply(new Entry.WriteOff(NA));
-        cells.apply(new Entry.GrantTerm(NA, new TermRequest(leader, stamp, lapses, 1, 0, List.of())));
+        cells.apply(new Entry.GrantTerm(NA, new TermRequest(leader, stamp, lapses, 1, 0, List.of(), null)));
         cells.apply(new Entry.Lent(FRA, NA, 1000));
         assertThat(cells.loanedCores(FRA, NA)).isEqualTo(opens ? 1 : 0);
     }

@@ -20,7 +20,7 @@ class LoanRuleTest {
         shared:fra,             SHARED_POOL,  true,  true,   0
         guaranteed:fra:shared:, GUARANTEE,    false, true,   0
         cores:shared:,          QUOTA,        true,  true,   4000
-        usd-day:shared:,        BUDGET,       true,  false,  3000000
+        usd-day:shared:,        BUDGET,       true,  false,  600000
         """)
     void eachKindOfResourceHasItsRule(String name, LoanRule rule, boolean ahead, boolean lapses, long share) {
         TenantLimit tenant =
@@ -29,7 +29,7 @@ class LoanRuleTest {
         Resource resource = estate.resource(estate.resourceIndex(name));
 
         assertThat(LoanRule.of(resource)).isEqualTo(rule);
-        assertThat(List.of(rule.isLentAhead(), rule.lapses())).containsExactly(ahead, lapses);
+        assertThat(List.of(rule.isLentAhead(), rule.lapsesWithTheTerm())).containsExactly(ahead, lapses);
         assertThat(rule.standingShare(resource, estate)).isEqualTo(share);
     }
 }

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +29,7 @@ public final class Amendment {
     private final Map<String, Integer> quotaOwners;
     private final Map<String, Integer> homes;
     private final List<Ownership.Move> moves;
+    private final Map<Integer, Long> loweredIn;
     private Topology topology;
 
     public Amendment(ClusterConfig base, Collection<String> fencedCells) {
@@ -41,6 +41,7 @@ public final class Amendment {
         quotaOwners = new HashMap<>(base.owners().quotaOwners());
         homes = new HashMap<>(base.owners().homes());
         moves = new ArrayList<>(base.owners().moves());
+        loweredIn = new HashMap<>(base.owners().loweredIn());
         standing = IntStream.range(0, cells.size())
                 .filter(cell -> !fenced(cell))
                 .boxed()
@@ -56,6 +57,10 @@ public final class Amendment {
     }
 
     public ClusterConfig raise(int featureLevel) {
+        if (featureLevel >= FeatureLevel.TWO) {
+            moves.replaceAll(
+                    move -> move.spokenFor() == null ? move.withWord(move.leasesEndInS(), fencedIndexes()) : move);
+        }
         return build(featureLevel);
     }
 
@@ -65,7 +70,7 @@ public final class Amendment {
         takeUp(edited);
         placeNewSites();
         listNewResources();
-        return build(base.featureLevel());
+        return next();
     }
 
     /** Returns the base itself if the cell owns all that already. */
@@ -76,12 +81,15 @@ public final class Amendment {
         placeNewSites();
         assignment.tenants().forEach(tenant -> giveQuotas(tenant, heir));
         listNewResources();
-        closeWhatMoved(heir, requireNonNullElse(assignment.leasesEndInS(), (int) Query.MAX_LEASE_S));
+        closeWhatMoved();
+        if (assignment.leasesEndInS() != null) {
+            takeWord(assignment.leasesEndInS());
+        }
         boolean same = cells.equals(base.cells())
                 && topology.equals(base.topology())
                 && resources.equals(base.resources())
                 && moves.equals(base.owners().moves());
-        return same ? base : build(base.featureLevel());
+        return same ? base : next();
     }
 
     private void takeUp(Topology edited) {
@@ -180,35 +188,60 @@ public final class Amendment {
         quotaOwners.put(quota, standing.get(index % standing.size()));
     }
 
-    private void closeWhatMoved(int heir, long leasesEndInS) {
+    private void closeWhatMoved() {
         Estate before = new Estate(base);
         Estate after = new Estate(build(base.featureLevel()));
-        List<Integer> moving = IntStream.range(0, before.resourceCount())
-                .filter(index ->
-                        before.resource(index).owner() != after.resource(index).owner())
-                .boxed()
-                .toList();
-        // The operator's word is also about earlier moves to this heir, or from the cells that this change takes from.
-        Set<Integer> takenFrom =
-                moving.stream().map(index -> before.resource(index).owner()).collect(Collectors.toSet());
-        moves.replaceAll(move -> fenced(move.formerOwner())
-                        && leasesEndInS < move.leasesEndInS()
-                        && (after.resource(after.successor(move.from())).owner() == heir
-                                || takenFrom.contains(move.formerOwner()))
-                ? move.withLeasesEndInS(leasesEndInS)
-                : move);
-        if (base.featureLevel() < FeatureLevel.TWO
-                && !moves.equals(base.owners().moves())) {
-            throw new InvalidInputException(
-                    "leases_end_in_s",
-                    "cannot shorten an earlier move's wait until every replica and agent runs this release.");
-        }
-        for (int index : moving) {
+        for (int index = 0; index < before.resourceCount(); index++) {
             Resource old = before.resource(index);
-
-            moves.add(new Ownership.Move(index, resources.size(), old.owner(), base.version(), leasesEndInS));
-            resources.add(old.name());
+            if (old.owner() != after.resource(index).owner()) {
+                moves.add(new Ownership.Move(
+                        index,
+                        resources.size(),
+                        old.owner(),
+                        base.version(),
+                        (long) Query.MAX_LEASE_S,
+                        atLevelTwo() ? List.of() : null));
+                resources.add(old.name());
+            }
         }
+    }
+
+    /** It is about the cells that are fenced now, wherever their resources have gone, and about no cell that is fenced later. */
+    private void takeWord(long leasesEndInS) {
+        List<Integer> fenced = fencedIndexes();
+        for (int number = 0; number < moves.size(); number++) {
+            Ownership.Move move = moves.get(number);
+            if (!fenced(move.formerOwner())
+                    || fenced.stream().allMatch(cell -> move.leasesEndInS(cell) <= leasesEndInS)) {
+                continue;
+            }
+            if (atLevelTwo() || number >= base.owners().moves().size()) {
+                moves.set(number, move.withWord(leasesEndInS, atLevelTwo() ? fenced : null));
+            } else if (moves.size() == base.owners().moves().size()) {
+                throw new InvalidInputException(
+                        "leases_end_in_s",
+                        "cannot shorten an earlier move's wait until every replica and agent runs this release.");
+            }
+        }
+    }
+
+    /** Notes what it lowers, for the cells that will hear only of a later version. */
+    private ClusterConfig next() {
+        Estate before = new Estate(base);
+        Estate after = new Estate(build(base.featureLevel()));
+        IntStream.range(0, atLevelTwo() ? before.resourceCount() : 0)
+                .filter(index -> after.resource(index).capacity()
+                        < before.resource(index).capacity())
+                .forEach(index -> loweredIn.put(index, after.charter().version()));
+        return build(base.featureLevel());
+    }
+
+    private boolean atLevelTwo() {
+        return base.featureLevel() >= FeatureLevel.TWO;
+    }
+
+    private List<Integer> fencedIndexes() {
+        return IntStream.range(0, cells.size()).filter(this::fenced).boxed().toList();
     }
 
     private boolean fenced(int cell) {
@@ -216,7 +249,7 @@ public final class Amendment {
     }
 
     private Ownership ownership() {
-        return new Ownership(base.owners().foundingCells(), quotaOwners, homes, moves);
+        return new Ownership(base.owners().foundingCells(), quotaOwners, homes, moves, loweredIn);
     }
 
     private ClusterConfig build(int featureLevel) {

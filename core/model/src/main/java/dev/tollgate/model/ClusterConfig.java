@@ -46,7 +46,8 @@ public record ClusterConfig(
         return new Amendment(this, List.of()).edit(edited);
     }
 
-    Ownership owners() {
+    /** The {@link #ownership}, which is left out while it is the founding one. */
+    public Ownership owners() {
         return ownership != null ? ownership : Ownership.founding(cells.size());
     }
 }

@@ -21,7 +21,28 @@ public sealed interface Event {
 
     Instant time();
 
-    record Admit(long seq, Instant time, String id, Query query, Decision.Admission decision) implements Event {}
+    /**
+     * An admission.
+     *
+     * @param alreadyPaidUsd the part of its bill that the query which it replaces had paid, and not spent
+     */
+    record Admit(
+            long seq,
+            Instant time,
+            String id,
+            Query query,
+            Decision.Admission decision,
+            @Nullable Double alreadyPaidUsd)
+            implements Event {
+        public Admit(long seq, Instant time, String id, Query query, Decision.Admission decision) {
+            this(seq, time, id, query, decision, null);
+        }
+
+        /** What it adds to its tenant's bills. */
+        public double billedUsd() {
+            return Math.max(0, decision.placement().usd() - (alreadyPaidUsd == null ? 0 : alreadyPaidUsd));
+        }
+    }
 
     /** The query is null if the ID was cancelled before any query came. */
     record Reject(

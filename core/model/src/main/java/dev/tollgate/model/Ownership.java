@@ -2,10 +2,12 @@ package dev.tollgate.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where owners and homes differ from what the cells' lists of sites imply. Cells are given by index.
@@ -14,19 +16,37 @@ import java.util.TreeMap;
  * @param quotaOwners by resource name
  * @param homes for each site that has moved, the cell that still decides its IDs
  * @param moves oldest first. The list only grows.
+ * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
  */
 public record Ownership(
-        int foundingCells, Map<String, Integer> quotaOwners, Map<String, Integer> homes, List<Move> moves) {
+        int foundingCells,
+        Map<String, Integer> quotaOwners,
+        Map<String, Integer> homes,
+        List<Move> moves,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> loweredIn) {
     /**
      * A resource never changes its owner. To move, it is listed again under a new index, and the old one is closed and
      * drains. The heir withholds whatever may still be in use under the old index.
      *
      * @param version the last in which the old index was open
-     * @param leasesEndInS how long after the move, or its fence, a fenced cell's queries may still run
+     * @param leasesEndInS the operator's word on how long fenced cells' queries may still run
+     * @param spokenFor the cells that were fenced when it was given, and so the only ones that it is about. It is null
+     *     below {@link FeatureLevel#TWO}, where the word counts for any.
      */
-    public record Move(int from, int to, int formerOwner, long version, long leasesEndInS) {
-        Move withLeasesEndInS(long seconds) {
-            return new Move(from, to, formerOwner, version, seconds);
+    public record Move(
+            int from,
+            int to,
+            int formerOwner,
+            long version,
+            long leasesEndInS,
+            @Nullable List<Integer> spokenFor) {
+        Move withWord(long seconds, @Nullable List<Integer> fenced) {
+            return new Move(from, to, formerOwner, version, seconds, fenced);
+        }
+
+        /** How long that fenced cell's queries must be outwaited. */
+        public long leasesEndInS(int fenced) {
+            return spokenFor == null || spokenFor.contains(fenced) ? leasesEndInS : (long) Query.MAX_LEASE_S;
         }
     }
 
@@ -34,10 +54,11 @@ public record Ownership(
         quotaOwners = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(quotaOwners, Map.of())));
         homes = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(homes, Map.of())));
         moves = List.copyOf(requireNonNullElse(moves, List.of()));
+        loweredIn = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(loweredIn, Map.of())));
     }
 
     static Ownership founding(int cells) {
-        return new Ownership(cells, Map.of(), Map.of(), List.of());
+        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of());
     }
 
     int quotaOwner(String name, int index) {

@@ -14,5 +14,6 @@ public record Problem(String kind, String subject, String message) {
     public static final String WORKERS_LOST = "workers_lost";
     public static final String REPLICA_SILENT = "replica_silent";
     public static final String REPLICA_BEHIND = "replica_behind";
+    public static final String DATE_WRONG = "date_wrong";
     public static final String LEADER_CHANGED = "leader_changed";
 }

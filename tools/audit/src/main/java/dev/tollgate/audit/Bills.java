@@ -20,7 +20,7 @@ final class Bills {
                         new Account(
                                 period.budgetName(tenant.name()),
                                 period.at(admit.time().toEpochMilli())),
-                        Math.round(admit.decision().placement().usd() * 1e6),
+                        Math.round(admit.billedUsd() * 1e6),
                         Long::sum);
             }
         }

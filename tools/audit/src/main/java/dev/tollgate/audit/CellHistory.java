@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Follows one cell's events in order. It keeps only the live reservations, and hands on what concerns each ID. */
 final class CellHistory {
     /** By account what it has booked, and by resource the most that it, or a query that it replaced, has held. */
-    private record Live(Map<String, Long> booked, Map<Integer, Long> room) {}
+    private record Live(Map<String, Long> booked, Map<Integer, Long> room, double usd) {}
+
+    private static final Live NOTHING = new Live(Map.of(), Map.of(), 0);
 
     final String cell;
     final CellAccounts accounts;
@@ -31,7 +33,7 @@ final class CellHistory {
     private final Bills bills;
     private final boolean listUsed;
     private final Map<String, Live> live = new HashMap<>();
-    private Map<Integer, Long> roomJustReleased = Map.of();
+    private Live justReleased = NOTHING;
     private long seq;
     private boolean hasReplacements;
     /** The query that the latest event completed. A capacity that comes into force through that does not count. */
@@ -132,7 +134,13 @@ final class CellHistory {
         hasReplacements |= query.replaces() != null;
         bill(admit);
         Map<String, Long> holds = CellAccounts.holds(estate(), query.tenant(), placement.reserved());
-        live.put(admit.id(), book(holds, query.replaces() == null ? Map.of() : roomJustReleased));
+        Live replaced = query.replaces() == null ? NOTHING : justReleased;
+        if (placement.usd() - admit.billedUsd() > replaced.usd() + 1e-6) {
+            fault(
+                    Promise.CAPACITY,
+                    admit.id() + " is excused more of its bill than was paid for the query that it replaces");
+        }
+        live.put(admit.id(), book(holds, replaced.room(), placement.usd()));
         List<String> used = listUsed ? PlacementRules.used(placement) : List.of();
         List<String> pooled =
                 holds.keySet().stream().filter(estate()::hasGuarantees).toList();
@@ -147,7 +155,7 @@ final class CellHistory {
      * A replacement may keep room with a resource's former owner, and no event says whether it did. So that much is
      * booked with neither owner, and is judged only by what the holders were told.
      */
-    private Live book(Map<String, Long> holds, Map<Integer, Long> takenOver) {
+    private Live book(Map<String, Long> holds, Map<Integer, Long> takenOver, double usd) {
         Map<Integer, Long> room = new HashMap<>(takenOver);
         Map<String, Long> booked = new HashMap<>();
         holds.forEach((name, amount) -> {
@@ -162,7 +170,7 @@ final class CellHistory {
             room.merge(index, amount, Math::max);
         });
         accounts.reserve(booked);
-        return new Live(booked, room);
+        return new Live(booked, room, usd);
     }
 
     private void bill(Event.Admit admit) {
@@ -216,7 +224,7 @@ final class CellHistory {
             return;
         }
         accounts.release(held.booked());
-        roomJustReleased = held.room();
+        justReleased = held;
         facts.accept(new Fact.Released(release.id(), seq, release.cause()));
     }
 

@@ -11,6 +11,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
@@ -61,6 +62,19 @@ class TenantsTest {
         assertThat(story.violations()).isEmpty();
         story.admit("east", Fixtures.query("three@a", "a", 0), "b");
         assertThat(story.violations()).singleElement().asString().contains("$0.06 was admitted on usd-day:default");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 1"})
+    void aReplacementIsExcusedNoMoreOfItsBillThanWasPaid(int oldMoves, int violations) throws IOException {
+        limit(new TenantLimit("default", null, null, null, null, null, null, 0.03, null, Map.of()));
+        story.admit("east", Fixtures.query("old@a", "a", 0), oldMoves == 1 ? "b" : "a");
+        story.release("old@a", Lease.State.COMPLETED);
+        Query next = Fixtures.query("new@a", "a", 0).withReplaces("old@a");
+        story.event(
+                "east",
+                seq -> new Event.Admit(seq, Story.ANY_TIME, next.id(), next, Fixtures.admission(next, "b"), 0.02));
+        assertThat(story.violations()).hasSize(violations);
     }
 
     @Test

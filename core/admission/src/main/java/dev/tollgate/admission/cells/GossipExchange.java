@@ -59,6 +59,7 @@ public final class GossipExchange {
         boolean recovered = peer.silent();
         Message.Gossip earlier = peer.current();
         peer.heard(gossip, time.now());
+        peers.heardOfVersion(gossip.charterVersion());
         loans.hear(gossip, earlier);
         if (gossip.charterVersion() == states.version()) {
             context.pricing().hear(peer.cell, gossip.prices(), time.nowS());

@@ -73,6 +73,21 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
                 + (move().formerOwner() == ledger.cell() ? ledger.loans().outstanding(index) : 0);
     }
 
+    /** Its reservations alone. */
+    long ownReserved() {
+        return ledger.reserved()[move().from()];
+    }
+
+    /** Whether the living cell says that it holds nothing under the old index, which must be logged to outlast its loss. */
+    boolean isNewlyVacatedBy(int cell) {
+        Custody.Closing closing = closing(number);
+        return closing != null
+                && !closing.drained()
+                && !hasVacated(cell)
+                && !ledger.fenced(cell)
+                && told(cell, Message.Status::formerReserved) == 0;
+    }
+
     static long sum(long one, long other) {
         return Math.min(UNKNOWN, one + other);
     }
@@ -101,7 +116,7 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
 
     /** Whether it is fenced, and its queries may still run or its bills still count. */
     private boolean isAwaited(int cell) {
-        if (!ledger.fenced(cell)) {
+        if (!ledger.fenced(cell) || hasVacated(cell)) {
             return false;
         } else if (resource().isBudget()) {
             return ledger.mayHaveSpent(cell, resource());
@@ -114,8 +129,15 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
                 .noneMatch(closing -> closing != null && ledger.clockMs() >= runOutAtMs(cell, closing));
     }
 
+    private boolean hasVacated(int cell) {
+        Custody.Closing closing = closing(number);
+        return closing != null && closing.vacated().contains(cell);
+    }
+
     private long runOutAtMs(int fenced, Custody.Closing closing) {
-        return Fences.runOutAtMs(Math.max(ledger.fences().atMs()[fenced], closing.sinceMs()), closing.leasesEndInS());
+        return Fences.runOutAtMs(
+                Math.max(ledger.fences().atMs()[fenced], closing.sinceMs()),
+                closing.move().leasesEndInS(fenced));
     }
 
     private Custody.@Nullable Closing closing(int move) {

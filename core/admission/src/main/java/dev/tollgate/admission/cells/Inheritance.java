@@ -6,6 +6,7 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Lineage;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes into use what a new version has given the cell: new sites and links, and what each {@link Handover} frees. */
@@ -53,6 +55,9 @@ final class Inheritance {
                 due.add(new Entry.Drained(number));
             }
         }
+        if (estate.hasLevel(FeatureLevel.TWO)) {
+            context.peers().all().forEach(peer -> noteVacated(peer.cell, due));
+        }
         byHeir.forEach((heir, bound) -> {
             if (bound < ledger.custody().withheld(heir)
                     && heir < ledger.custody().settledResources()) {
@@ -69,7 +74,24 @@ final class Inheritance {
     Message.Status status(Lineage.@Nullable Mark seen) {
         LedgerView ledger = states.ledger();
         return new Message.Status(
-                ledger.progress().lineage(), ledger.lastSeq(), seen, byMove(Handover::ownUse), bounds);
+                ledger.progress().lineage(),
+                ledger.lastSeq(),
+                seen,
+                byMove(Handover::ownUse),
+                bounds,
+                byMove(Handover::ownReserved),
+                context.peers().heard(),
+                BillingPeriod.DAY.at(ledger.dateMs()));
+    }
+
+    private void noteVacated(int cell, List<Entry> due) {
+        List<Integer> moves = IntStream.range(0, bounds.length)
+                .filter(number -> bounds[number] > 0 && handover(number).isNewlyVacatedBy(cell))
+                .boxed()
+                .toList();
+        if (!moves.isEmpty()) {
+            due.add(new Entry.Vacated(cell, moves));
+        }
     }
 
     private long[] byMove(ToLongFunction<Handover> figure) {

@@ -1,32 +1,69 @@
 package dev.tollgate.admission.leader;
 
+import static dev.tollgate.model.BillingPeriod.DAY;
+
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
-import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LoanRule;
+import dev.tollgate.ledger.Spending;
+import dev.tollgate.model.FeatureLevel;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The ledger learns the date only from batches. This sends it some, so that an idle cell too releases last period's bills. */
+/**
+ * Ends a day's bills, in an idle cell too: as soon as every cell has begun the next day, or else a minute into it. The
+ * ledger learns the date only from batches.
+ */
 final class BudgetClock {
-    private static final long PERIOD = 10 * Timeline.SECOND;
+    private final LeaderContext context;
+    private final ResourceStates states;
+    private long endedBefore = Long.MIN_VALUE;
+    private boolean uncommitted;
 
-    private BudgetClock() {}
-
-    static void start(LeaderContext context) {
-        context.time().at(context.time().now() + PERIOD, () -> {
-            if (holdsBills(context.states())) {
-                context.proposals().add(new Entry.Barrier(), outcome -> {});
-            }
-            start(context);
-        });
+    BudgetClock(LeaderContext context) {
+        this.context = context;
+        states = context.states();
     }
 
-    private static boolean holdsBills(ResourceStates states) {
-        for (int resource = 0; resource < states.count(); resource++) {
-            if (states.get(resource).reserved() > 0 && states.get(resource).rule == LoanRule.BUDGET) {
-                return true;
-            }
+    void sweep() {
+        long nowMs = context.calendar().dateMs();
+        long loggedMs = states.ledger().dateMs();
+        long day = DAY.at(loggedMs);
+        if (uncommitted) {
+            return;
         }
-        return false;
+        if (DAY.at(nowMs) != day || dayJustBefore(nowMs) != dayJustBefore(loggedMs)) {
+            if (budgets().findAny().isPresent()) {
+                propose(new Entry.Barrier());
+            }
+        } else if (dayJustBefore(loggedMs) < day
+                && endedBefore != day
+                && states.estate().hasLevel(FeatureLevel.TWO)
+                && context.peers().allSay(gossip -> hasBegun(day, gossip))
+                && budgets().anyMatch(budget -> budget.reserved() > 0)) {
+            endedBefore = day;
+            propose(new Entry.DayBegun(day));
+        }
+    }
+
+    private static long dayJustBefore(long dateMs) {
+        return DAY.at(dateMs - Spending.CLOCK_ERROR_MS);
+    }
+
+    private static boolean hasBegun(long day, Message.Gossip gossip) {
+        Long theirs = gossip.status() == null ? null : gossip.status().day();
+        return theirs != null && theirs >= day;
+    }
+
+    private Stream<ResourceState> budgets() {
+        return IntStream.range(0, states.count()).mapToObj(states::get).filter(state -> state.rule == LoanRule.BUDGET);
+    }
+
+    private void propose(Entry entry) {
+        uncommitted = true;
+        context.proposals().add(entry, outcome -> uncommitted = false);
     }
 }

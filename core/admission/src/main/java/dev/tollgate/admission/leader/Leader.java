@@ -45,6 +45,7 @@ public final class Leader {
     private final AdminHandler admin;
     private final Jurisdiction jurisdiction;
     private final LeaseClock leaseClock;
+    private final BudgetClock budgetClock;
     private final ProblemLog problemLog;
     private final Promises promises;
     private final PriceCheckpoint priceCheckpoint;
@@ -72,7 +73,7 @@ public final class Leader {
         leaseClock = new LeaseClock(context);
         promises = new Promises(context, loans);
         priceCheckpoint = new PriceCheckpoint(context, opening.notes());
-        BudgetClock.start(context);
+        budgetClock = new BudgetClock(context);
         time.at(nowMicros, this::sweep);
     }
 
@@ -163,26 +164,27 @@ public final class Leader {
     /**
      * Plans, proposes and sends. Call it after each group of inputs, and at the time that it returns, which may be now.
      *
-     * @param wallMs the wall clock, which only labels events
+     * @param wallMs this machine's wall clock
      */
     public long advance(long nowMicros, long wallMs) {
         time.moveTo(nowMicros);
+        context.calendar().read(wallMs);
         time.runDue();
         leaseClock.tickIfDue(reclaiming);
         reviewChanges();
         pipeline.proposeSecured();
         if (pipeline.plansAreSlow()) {
-            context.proposals().flushIfDue(wallMs);
+            flush();
         }
         pipeline.planSome();
         reviewChanges();
         settleLoans();
-        context.proposals().flushIfDue(wallMs);
+        flush();
         pipeline.proofs().sendIfDue();
         long next = Math.min(exchange.sendDue(), Math.min(time.nextDue(), pipeline.nextDue()));
-        return !states.anyChanged()
-                ? Math.max(time.now(), Math.min(next, context.proposals().nextFlush()))
-                : time.now();
+        long flush =
+                Math.max(context.proposals().nextFlush(), context.calendar().knownFrom());
+        return states.anyChanged() ? time.now() : Math.max(time.now(), Math.min(next, flush));
     }
 
     /** What {@link Request.Report} answers, but with no proof that this still leads, and with no effect. */
@@ -224,9 +226,17 @@ public final class Leader {
         }
     }
 
+    private void flush() {
+        if (context.calendar().knownFrom() <= time.now()) {
+            context.proposals().flushIfDue(context.calendar().dateMs());
+        }
+    }
+
     private void sweep() {
         pipeline.sweep(SWEEP_PERIOD);
         promises.sweep();
+        context.calendar().review();
+        budgetClock.sweep();
         reclaiming = exchange.sweep();
         if (!rollbacks.awaited() && !rollbacks.wentBack()) {
             admin.leaveLevelZero();

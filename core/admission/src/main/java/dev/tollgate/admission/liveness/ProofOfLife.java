@@ -128,7 +128,7 @@ public final class ProofOfLife {
         watch.provenNonce = echo.nonce();
         watch.silentSince = echo.nonce() == watch.sentNonce ? Timeline.NEVER : time.now();
         if (from == to) {
-            watch.state.setHealthy(echo.healthyMillicores());
+            watch.state.setHealthy(echo.healthyMillicores(), time.now());
             if (echo.clock() != null) {
                 clocks.heard(echo.clock(), echo.nonce());
             }
@@ -211,7 +211,8 @@ public final class ProofOfLife {
     }
 
     private boolean isDue(Watch watch) {
-        return time.now() - watch.sentNonce >= probePeriod(watch) && inService(watch.state.resource());
+        return time.now() - watch.sentNonce >= probePeriod(watch)
+                && (inService(watch.state.resource()) || isInUse(watch.state.index));
     }
 
     private void timeEcho(Watch watch, long roundTrip) {
@@ -263,6 +264,16 @@ public final class ProofOfLife {
         return resource.kind() == Resource.Kind.LINK
                 ? resource.capacity() > 0
                 : states.estate().site(resource.from()).state() != Site.State.RETIRED;
+    }
+
+    /** The holders on a retired site or a removed link must still be told when it is down. */
+    private boolean isInUse(int resource) {
+        Estate estate = states.estate();
+        return estate.isOpen(resource)
+                && (states.get(resource).reserved() > 0
+                        || estate.moves().stream()
+                                .anyMatch(move -> states.get(move.from()).reserved() > 0
+                                        && estate.successor(move.from()) == resource));
     }
 
     private void want(Watch watch) {

@@ -6,10 +6,13 @@ import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,13 +31,20 @@ public final class BorrowedLoan extends Loan {
 
     private long lapsesProposed;
 
+    /** What may be spent of a budget changes with it. */
+    private long day;
+
     BorrowedLoan(LeaderContext context, Peer owner, Runnable onCoverChange) {
         super(context, owner, owner.cell, context.states().cell());
         this.onCoverChange = onCoverChange;
-        term = new LoanTerm(context, owner, () -> {
-            review();
-            onCoverChange.run();
-        });
+        term = new LoanTerm(
+                context,
+                owner,
+                () -> {
+                    review();
+                    onCoverChange.run();
+                },
+                this::recountAll);
         for (ResourceState resource : resources()) {
             // The last leader had use for it. Handing it back would make the election's backlog borrow it anew.
             if (outstanding(resource) > 0) {
@@ -72,10 +82,9 @@ public final class BorrowedLoan extends Loan {
     void recount(ResourceState resource) {
         Message.Offer offer = offerFor(resource);
         resource.setMayBeDraining(!isWithinCapacity(resource));
-        boolean usable = state().takesNewWork() && !resource.mayBeDraining();
         resource.setBorrowed(
                 outstanding(resource),
-                usable ? Long.MAX_VALUE : openShare(resource),
+                isAllUsable(resource, offer) ? Long.MAX_VALUE : openShare(resource),
                 offer == null ? 0 : offer.usedByOthers()[resource.line],
                 !state().followsNeed());
     }
@@ -98,7 +107,9 @@ public final class BorrowedLoan extends Loan {
         for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
             ResourceState resource = resources[line];
             raiseLent(resource, offer.lent()[line]);
-            if (earlier == null || earlier.usedByOthers()[line] != offer.usedByOthers()[line]) {
+            if (earlier == null
+                    || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
+                    || resource.hasLostWorkers()) {
                 recount(resource);
             }
             if (resource.onLoan() > resource.need() && surplus(resource, offer) > 0) {
@@ -113,6 +124,11 @@ public final class BorrowedLoan extends Loan {
     void sweep() {
         term.sweep();
         review();
+        long today = BillingPeriod.DAY.at(context.calendar().dateMs());
+        if (today != day) {
+            day = today;
+            recountAll();
+        }
     }
 
     /** Asks at once if the need has risen past the loan, and returns what is left over. */
@@ -132,15 +148,17 @@ public final class BorrowedLoan extends Loan {
         Loans committed = states.ledger().loans();
         long[] returned = new long[resources.length];
         long[] need = new long[resources.length];
+        long[] lacking = new long[resources.length];
         boolean[] warm = new boolean[resources.length];
         needAsked = new long[resources.length];
         for (ResourceState resource : resources) {
             returned[resource.line] = committed.returned(resource.index, states.cell());
             need[resource.line] = resource.need();
+            lacking[resource.line] = resource.lacking();
             needAsked[resource.line] = resource.lacking() > 0 ? resource.need() : 0;
             warm[resource.line] = isWarm(resource);
         }
-        return new Message.Demand(returned, need, warm, term.request(this::needsTerm, this::standingPins));
+        return new Message.Demand(returned, need, warm, term.request(this::needsTerm, this::standingPins), lacking);
     }
 
     private boolean needsTerm() {
@@ -153,7 +171,7 @@ public final class BorrowedLoan extends Loan {
         for (ResourceState resource : resources()) {
             long share = Math.max(
                     standingShare(resource), terms().share(resource.index).claimed());
-            if (share > 0 && resource.rule.lapses()) {
+            if (share > 0) {
                 pins.add(new TermRequest.Pin(resource.index, share, TermRequest.FOR_EVER));
             }
         }
@@ -195,6 +213,24 @@ public final class BorrowedLoan extends Loan {
         }
         int[] draining = gossip.asOwner().draining();
         return draining == null || Arrays.binarySearch(draining, resource.line) < 0;
+    }
+
+    private boolean isAllUsable(ResourceState resource, Message.@Nullable Offer offer) {
+        boolean open = state().takesNewWork() && !resource.mayBeDraining();
+        if (resource.rule == LoanRule.BUDGET && states.estate().hasLevel(FeatureLevel.TWO)) {
+            return (open || openShare(resource) > 0)
+                    && terms().coversSpending(
+                                    resource.resource(), context.calendar().dateMs());
+        }
+        return open && fitsItsHealth(resource, offer);
+    }
+
+    /** Idle loans of a site that has lost workers may add up to more than is left, until its owner has recalled them. */
+    private boolean fitsItsHealth(ResourceState site, Message.@Nullable Offer offer) {
+        long[] promised = offer == null ? null : offer.promised();
+        return !site.hasLostWorkers()
+                || promised == null
+                || (promised[site.line] <= site.healthy() && peer.heardAt() > site.healthFellAt());
     }
 
     private long openShare(ResourceState resource) {

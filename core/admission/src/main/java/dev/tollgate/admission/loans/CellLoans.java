@@ -57,6 +57,7 @@ public final class CellLoans {
     /** The loans on which the claims rest. */
     public List<BorrowedLoan> behind(Claims claims) {
         return Arrays.stream(claims.resources())
+                .filter(resource -> !states.isLeftToHeir(resource))
                 .map(resource -> states.get(resource).resource().owner())
                 .filter(owner -> owner != states.cell())
                 .distinct()

@@ -101,12 +101,14 @@ final class Lender {
         long[] lent = new long[resources.length];
         long[] usedByOthers = new long[resources.length];
 
+        long[] promised = new long[resources.length];
         boolean anyStanding = false;
         for (ResourceState resource : resources) {
-            long wanted = Math.min(resource.lacking() + resource.held(), Math.max(0, resource.spare()));
-            long ownUse = resource.reserved() + resource.earmarked() + wanted;
+            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource);
+            promised[resource.line] = resource.capacity() - resource.spare();
             lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
-            usedByOthers[resource.line] = ownUse + resource.usedByOthers() - loan.use(resource);
+            usedByOthers[resource.line] =
+                    Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
 
             anyStanding |= standingLevels[resource.line] > 0;
         }
@@ -116,7 +118,35 @@ final class Lender {
                 allowances.clone(),
                 drainingLines(ledger),
                 anyStanding ? standingLevels.clone() : null,
-                loan.grant());
+                loan.grant(),
+                promised);
+    }
+
+    /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */
+    private long wanted(ResourceState resource) {
+        long wanted = resource.lacking() + resource.held();
+        for (ResourceState pool : states.poolsOf(resource)) {
+            wanted -= Math.max(0, pool.lacking() - Math.max(0, pool.spare()));
+        }
+        return Math.max(0, Math.min(wanted, resource.spare()));
+    }
+
+    /** Borrowers that each hold a part of what they need would all give up. So the first in line is not told of the others' parts. */
+    private long yieldedTo(LentLoan first, ResourceState resource) {
+        if (queues.isEmpty()) {
+            return 0;
+        }
+        List<ResourceState> pools = states.poolsOf(resource);
+        if (!pools.isEmpty()) {
+            return pools.stream().mapToLong(pool -> yieldedTo(first, pool)).sum();
+        }
+        List<LentLoan> queue = queues.getOrDefault(resource.index, List.of());
+        return queue.indexOf(first) != 0
+                ? 0
+                : queue.stream()
+                        .skip(1)
+                        .mapToLong(loan -> loan.tentativeUse(resource))
+                        .sum();
     }
 
     /** Null for none. They are the same in the offers to all borrowers, until the next commit. */

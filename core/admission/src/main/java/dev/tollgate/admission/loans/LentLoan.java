@@ -13,6 +13,7 @@ import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's end of a {@link Loan}. It grants terms, and takes back what a lost borrower can no longer be using. */
@@ -90,8 +91,20 @@ final class LentLoan extends Loan {
         return demand == null ? outstanding(resource) : demand.need()[resource.line];
     }
 
+    /** Cores that the borrower lacks in a site's pools are not in its use, though it may hold others there idle. */
     long use(ResourceState resource) {
-        return Math.min(outstanding(resource), need(resource));
+        long usable = need(resource);
+        for (ResourceState pool : states.poolsOf(resource)) {
+            usable -= need(pool) - use(pool);
+        }
+        return Math.max(0, Math.min(outstanding(resource), usable));
+    }
+
+    /** The part of its use that the borrower gives up if it is lent no more. */
+    long tentativeUse(ResourceState resource) {
+        Message.Demand demand = demandFor(resource);
+        long[] lacking = demand == null ? null : demand.lacking();
+        return lacking == null ? 0 : Math.max(0, use(resource) - (need(resource) - lacking[resource.line]));
     }
 
     boolean isWarm(ResourceState resource) {
@@ -130,17 +143,21 @@ final class LentLoan extends Loan {
         long clockMs = states.ledger().clockMs();
         if (granted.remainingMs(clockMs) == 0
                 && context.time().now() - writtenOffAt >= WRITE_OFF_GAP
-                && holdsMoreThan(granted.pinned(clockMs))) {
+                && holdsMoreThan(
+                        granted.pinned(clockMs),
+                        resource -> granted.lapses(
+                                resource.resource(), context.calendar().dateMs()))) {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }
-        return holdsMoreThan(granted.standing());
+        return holdsMoreThan(
+                granted.standing(), resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);
     }
 
-    private boolean holdsMoreThan(Map<Integer, Long> amounts) {
+    private boolean holdsMoreThan(Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
         for (ResourceState resource : resources()) {
             long outstanding = states.ledger().loans().outstanding(resource.index, peer.cell);
-            if (outstanding > 0 && resource.rule.lapses() && outstanding > amounts.getOrDefault(resource.index, 0L)) {
+            if (outstanding > 0 && outstanding > amounts.getOrDefault(resource.index, 0L) && lapses.test(resource)) {
                 return true;
             }
         }
@@ -150,11 +167,12 @@ final class LentLoan extends Loan {
     /** A fence also frees the standing shares. Returns whether anything is still out. */
     private boolean reclaim() {
         LedgerView ledger = states.ledger();
-        boolean leasesRanOut = ledger.reclaimable(peer.cell);
         boolean anyOut = false;
         for (ResourceState resource : resources()) {
-            if (leasesRanOut && outstanding(resource) > 0 && !ledger.mayHaveSpent(peer.cell, resource.resource())) {
-                raiseReturned(resource, lent(resource));
+            if (outstanding(resource) > 0 && !ledger.mayHaveSpent(peer.cell, resource.resource())) {
+                raiseReturned(
+                        resource,
+                        ledger.loans().lent(resource.index, peer.cell) - ledger.stillInUse(resource.index, peer.cell));
             }
             anyOut |= outstanding(resource) > 0;
         }

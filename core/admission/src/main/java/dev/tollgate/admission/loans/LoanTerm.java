@@ -10,6 +10,7 @@ import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,7 @@ final class LoanTerm {
     private final Timeline time;
     private final Peer owner;
     private final Runnable onChange;
+    private final Runnable onNewDay;
 
     /** The latest request that was made, and the latest that was granted. Their stamps are the times of asking. */
     private @Nullable TermRequest asked;
@@ -60,14 +62,22 @@ final class LoanTerm {
     /** No term is taken up while the end of the last is uncommitted, or it would end what the new one promised. */
     private boolean ending;
 
-    /** The listener is told when a term has been granted, or leases may have ended with one. */
-    LoanTerm(LeaderContext context, Peer owner, Runnable onChange) {
+    private boolean keepProposed;
+
+    /** The day of the term that was last logged, since the ledger lets a borrowed budget be spent by that. */
+    private long heldDay;
+
+    /** The first listener is told when a term is granted or leases may have ended with one, and the second once a new day's is logged. */
+    LoanTerm(LeaderContext context, Peer owner, Runnable onChange, Runnable onNewDay) {
+        this.onNewDay = onNewDay;
         this.context = context;
         this.owner = owner;
         this.onChange = onChange;
         states = context.states();
         time = context.time();
         fromMs = states.ledger().clockMs();
+        Terms.Held held = states.ledger().loans().terms().held().get(owner.cell);
+        heldDay = held == null ? Long.MIN_VALUE : dayOf(held.request());
     }
 
     boolean isFresh() {
@@ -97,9 +107,10 @@ final class LoanTerm {
         granted = latest;
         fromMs = Math.max(fromMs, latest.clockMs());
         if (witnessed != null && witnessed.stamp <= latest.stamp()) {
-            Terms.Held held = new Terms.Held(latest, witnessed.readings);
-            context.proposals().add(new Entry.HoldTerm(owner.cell, held), outcome -> {});
+            hold(new Terms.Held(latest, witnessed.readings));
             witnessed = null;
+        } else if (dayOf(latest) != heldDay) {
+            hold(new Terms.Held(latest, List.of()));
         }
         onChange.run();
         return true;
@@ -109,12 +120,15 @@ final class LoanTerm {
         if (granted == null) {
             inherit();
         }
+        keepIfFenced();
         // The holders have had to stop, so their leases end without waiting to hear whether the loan was written off.
         if (isOver()
                 && !ending
                 && time.now() - endedAt >= ASK_PERIOD
                 && Arrays.stream(states.ownedBy(owner.cell))
-                        .anyMatch(resource -> resource.reserved() > 0 && resource.rule.lapses())) {
+                        .anyMatch(resource -> resource.reserved() > 0
+                                && resource.rule.lapsesWithTheTerm()
+                                && !states.isLeftToHeir(resource.index))) {
             ending = true;
             endedAt = time.now();
             long passedMs = states.ledger().clockMs() - Terms.MARGIN_MS;
@@ -131,7 +145,8 @@ final class LoanTerm {
         if (time.now() - owner.heardAt() > Loan.TRUST_TIME || !states.estate().hasLevel(FeatureLevel.OLDEST)) {
             return null;
         }
-        boolean awaited = wantedAfter > askedAt() && time.now() - askedAt() >= leastGap();
+        boolean awaited = (wantedAfter > askedAt() || context.leases().pins().haveEnded(owner.cell))
+                && time.now() - askedAt() >= leastGap();
         if (awaited || (isOutdated() && needed.getAsBoolean())) {
             ask(standingPins.get());
         }
@@ -150,12 +165,30 @@ final class LoanTerm {
         long clockMs = states.ledger().clockMs();
         List<TermRequest.Pin> pins = context.leases().pins().past(clockMs + Terms.TERM_MS, owner.cell);
         pins.addAll(standingPins);
-        asked = new TermRequest(context.epoch(), time.stamp(), lapsesHeard(), states.version(), clockMs, pins);
+        Long dateMs = states.estate().hasLevel(FeatureLevel.TWO)
+                ? Long.valueOf(context.calendar().dateMs())
+                : null;
+        asked = new TermRequest(context.epoch(), time.stamp(), lapsesHeard(), states.version(), clockMs, pins, dateMs);
         if (states.estate().hasLevel(FeatureLevel.TWO)
                 && (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD)) {
             List<ClockReading> readings = context.agentClocks().readings();
             witnessed = readings.isEmpty() ? null : new Witnessed(readings, asked.stamp());
         }
+    }
+
+    private void hold(Terms.Held term) {
+        boolean newDay = dayOf(term.request()) != heldDay;
+        heldDay = dayOf(term.request());
+        context.proposals().add(new Entry.HoldTerm(owner.cell, term), outcome -> {
+            if (newDay) {
+                onNewDay.run();
+            }
+        });
+    }
+
+    private static long dayOf(TermRequest request) {
+        Long dateMs = request.dateMs();
+        return dateMs == null ? Long.MIN_VALUE : BillingPeriod.DAY.at(dateMs);
     }
 
     /** Takes over what is left of an earlier leader's term, once an agent's clock has told how long ago that asked. */
@@ -165,8 +198,27 @@ final class LoanTerm {
         if (held != null && askedAt != Timeline.LONG_AGO) {
             TermRequest earlier = held.request();
             granted = new TermRequest(
-                    earlier.leader(), askedAt, earlier.lapses(), earlier.version(), earlier.clockMs(), List.of());
+                    earlier.leader(),
+                    askedAt,
+                    earlier.lapses(),
+                    earlier.version(),
+                    earlier.clockMs(),
+                    List.of(),
+                    earlier.dateMs());
             onChange.run();
+        }
+    }
+
+    /** Only the owner's write-off could tell an heir to give this cell's room away, and nobody listens to a fenced cell. */
+    private void keepIfFenced() {
+        if (!keepProposed
+                && states.ledger().fenced(owner.cell)
+                && states.estate().hasLevel(FeatureLevel.TWO)
+                && granted != null
+                && time.now() < granted.stamp() + Terms.TERM_MS * Timeline.MILLISECOND
+                && context.peers().allSay(gossip -> gossip.fencedCells().contains(owner.cell))) {
+            keepProposed = true;
+            context.proposals().add(new Entry.KeepLoan(owner.cell), outcome -> onChange.run());
         }
     }
 
@@ -174,7 +226,10 @@ final class LoanTerm {
         return asked == null
                 || time.now() - asked.stamp() >= ASK_PERIOD
                 || asked.lapses() != lapsesHeard()
-                || asked.version() != states.version();
+                || asked.version() != states.version()
+                || (asked.dateMs() != null
+                        && dayOf(asked)
+                                != BillingPeriod.DAY.at(context.calendar().dateMs()));
     }
 
     private long leastGap() {

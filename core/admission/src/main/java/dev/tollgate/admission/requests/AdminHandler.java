@@ -9,6 +9,7 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.admission.status.LoanOutlook;
+import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Amendment;
@@ -131,8 +132,7 @@ public final class AdminHandler {
         int cell = states.estate().cellIndex(name);
         if (cell == Estate.NONE) {
             reply.accept(new Answer.Invalid("cell", "names no cell. The capacity view lists them."));
-        } else if (cell == states.cell()
-                || !(peers.get(cell).silent() || states.ledger().fenced(cell))) {
+        } else if (cell == states.cell() || (!states.ledger().fenced(cell) && peers.anyoneHears(cell))) {
             reply.accept(new Answer.Invalid(
                     "cell", "is still answering. Stop all its replicas for good, and then fence it."));
         } else {
@@ -190,7 +190,9 @@ public final class AdminHandler {
             reachable[resource] = state.reachable();
             held[resource] = state.held();
             usedByOthers[resource] = state.usedByOthers();
-            withheld[resource] = state.withheld();
+            // What still runs under a former owner may be above a capacity that has been lowered since.
+            long bound = view.custody().withheld(resource);
+            withheld[resource] = bound < Custody.EVERYTHING ? bound : Math.max(1, state.withheld());
         }
         return new CellReport(
                 view.cell(),
@@ -210,7 +212,8 @@ public final class AdminHandler {
                 withheld,
                 peers.all().stream().map(this::contact).toList(),
                 List.of(),
-                (long) inLine.getAsInt());
+                (long) inLine.getAsInt(),
+                context.calendar().errorMs());
     }
 
     private CellReport.Contact contact(Peer peer) {

@@ -166,9 +166,9 @@ public final class Promises {
         double safeS = Double.POSITIVE_INFINITY;
         for (int index : lease.claims().resources()) {
             Resource resource = states.get(index).resource();
-            if (resource.owner() != states.cell()) {
+            if (resource.owner() != states.cell() && !states.isLeftToHeir(index)) {
                 double termS = (loans.from(resource.owner()).safeUntil(lease) - from) / (double) Timeline.SECOND;
-                boolean onShare = lease.onShare() && states.get(index).rule == LoanRule.QUOTA;
+                boolean onShare = lease.restsOnShareOf(index) && states.get(index).rule == LoanRule.QUOTA;
                 safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
             }
         }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Sets aside what the cell holds for its bookings, oldest first, so that a loan goes to the query that asked for it. */
 final class Earmarks {
@@ -93,6 +94,14 @@ final class Earmarks {
             shortfalls.put(resource.index, unmet);
         }
         hopeless.forEach(booking -> listener.failed(booking, resource));
+    }
+
+    /** Whether all its proofs have come, and it waits for cells that answer. Had one fallen silent, it would have failed. */
+    boolean lacksOnlyLoans(Booking booking) {
+        long lacking = IntStream.range(0, booking.claims.size())
+                .filter(claim -> !booking.earmarked[claim])
+                .count();
+        return lacking > 0 && lacking == booking.missing;
     }
 
     private void meet(Shortfall shortfall, ResourceState resource) {

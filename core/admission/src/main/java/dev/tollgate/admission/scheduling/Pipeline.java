@@ -115,6 +115,9 @@ public final class Pipeline implements Booking.Listener {
 
     /** One turn of planning: new queries in fair order, and then some that have waited. */
     public void planSome() {
+        if (time.now() < context.peers().behindUntil()) {
+            return;
+        }
         long before = context.outbox().stopwatch();
         if (!intake.isEmpty() && !context.proposals().backedUp()) {
             planArrivals(intake.takeTurn());
@@ -170,13 +173,17 @@ public final class Pipeline implements Booking.Listener {
         Claims carried = attempt.query.replaces() == null ? null : takeovers.carried(attempt.query, claims);
         Booking booking = new Booking(
                 attempt,
-                new Entry.Admit(attempt.query, admission, plan.guaranteed(), carried),
+                new Entry.Admit(
+                        attempt.query,
+                        admission,
+                        plan.guaranteed(),
+                        carried,
+                        takeovers.paid(attempt.query, admission.placement())),
                 takeovers.onTop(attempt.query, claims, carried),
                 provenSince,
                 states.estate());
         attempt.booking = booking;
         waitingRoom.booked(attempt, claims);
-        timeouts.foundRoom(attempt);
         earmarks.book(booking);
         proofs.require(booking);
         long timeLeft = timeouts.timeToSecure(attempt);
@@ -281,6 +288,9 @@ public final class Pipeline implements Booking.Listener {
 
     private void timeOut(Booking booking, Decision.@Nullable Rejection cause) {
         if (booking.open) {
+            if (earmarks.lacksOnlyLoans(booking)) {
+                timeouts.awaitLateLoans(booking.attempt);
+            }
             fallThrough(booking.attempt, cause != null ? cause : Refusals.timedOut(booking));
         }
     }
@@ -343,7 +353,9 @@ public final class Pipeline implements Booking.Listener {
         long proposal = secured.isEmpty() ? Timeline.NEVER : context.proposals().gathersUntil();
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
         long plan = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
-        return Math.min(proofs.nextRound(), Math.min(proposal, plan));
+        return Math.min(
+                proofs.nextRound(),
+                Math.min(proposal, Math.max(plan, context.peers().behindUntil())));
     }
 
     public ProofOfLife proofs() {

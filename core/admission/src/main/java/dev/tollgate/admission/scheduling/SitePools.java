@@ -122,6 +122,11 @@ final class SitePools implements AvailableCapacity {
     }
 
     @Override
+    public boolean drainsAreOver() {
+        return states.drainsAreOver();
+    }
+
+    @Override
     public long setAside(int resource) {
         List<ResourceState> pools = states.poolsOf(states.get(resource));
         if (pools.isEmpty()) {

@@ -8,12 +8,18 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Decisions;
+import dev.tollgate.ledger.LoanRule;
+import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.ledger.TenantClaims;
+import dev.tollgate.ledger.Transfer;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.placement.Verdict;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -66,7 +72,41 @@ public final class Takeovers {
         Claims moved = carriable(query)
                 .afterMoves(states.estate())
                 .map((resource, amount) -> Math.min(amount, states.get(resource).usedByOthers()));
-        return states.without(freed, () -> states.without(moved, planning));
+        Claims room = atLevelTwo() ? freed : Claims.NONE;
+        return states.without(
+                freed,
+                () -> states.without(moved, () -> {
+                    Claims limits = room.map((index, amount) ->
+                            states.get(index).rule == LoanRule.QUOTA || states.get(index).rule == LoanRule.BUDGET
+                                    ? amount
+                                    : 0);
+                    Plan anywhere = states.withAtLeast(limits, planning);
+                    return anywhere.verdict() instanceof Verdict.Refuse && room.size() > 0
+                            ? orSmaller(anywhere, room, planning)
+                            : anywhere;
+                }));
+    }
+
+    /** A query that only gives room back is admitted whatever the prices, and however far a capacity has been lowered. */
+    private Plan orSmaller(Plan refusal, Claims room, Supplier<Plan> planning) {
+        Plan within = states.withOnly(room, planning);
+        boolean shrinks = within.verdict() instanceof Verdict.Place
+                && Arrays.stream(room.less(within.claims()).resources())
+                        .anyMatch(index -> states.get(index).rule == LoanRule.SITE_OR_LINK);
+        return shrinks ? within : refusal;
+    }
+
+    /** The part of the placement's bill that the old query has paid and not spent, or null for none. */
+    @Nullable
+    Long paid(Query query, Placement placement) {
+        long paid = Math.min(unspent(query), TenantClaims.microUsd(placement));
+        return paid == 0 ? null : paid;
+    }
+
+    private long unspent(Query query) {
+        HeldLease old = query.replaces() == null ? null : leases.find(query.replaces());
+        Transfer transfer = old == null ? null : old.transfer();
+        return transfer == null ? 0 : transfer.unspentAt(states.ledger().clockMs());
     }
 
     boolean hasNothingToReplace(Query query) {
@@ -102,23 +142,40 @@ public final class Takeovers {
                         states.estate(),
                         query.tenant(),
                         booking.admission.placement().reserved());
-        return kept == null
-                ? List.of()
-                : states.without(
-                        roomOf(query).less(kept),
-                        () -> Arrays.stream(kept.resources())
-                                .mapToObj(states::get)
-                                .filter(ResourceState::overdrawn)
-                                .toList());
+        if (kept == null) {
+            return List.of();
+        }
+        Claims room = roomOf(query);
+        Claims more = atLevelTwo() ? kept.less(room) : kept;
+        return states.without(
+                room.less(kept),
+                () -> Arrays.stream(kept.resources())
+                        .mapToObj(states::get)
+                        .filter(state -> more.amountOf(state.index) > 0
+                                ? state.overdrawn()
+                                : !canBeTakenOver(state)
+                                        || state.isOverItsHealth()
+                                        || kept.amountOf(state.index) > state.healthy())
+                        .toList());
     }
 
-    /** Room on a loan that takes no new work cannot be taken over either. */
+    /** The old query's room, and what it has paid and not spent. */
     private Claims freedBy(Query query) {
         return query.replaces() == null
                 ? Claims.NONE
                 : roomOf(query)
-                        .map((index, amount) ->
-                                states.get(index).owned || states.get(index).canEarmark(0) ? amount : 0);
+                        .map((index, amount) -> canBeTakenOver(states.get(index)) ? amount : 0)
+                        .plus(TenantClaims.ofBill(
+                                states.estate(), states.estate().rulesOf(query.tenant()), unspent(query)));
+    }
+
+    /** Room on a silent owner's loan can be only while that takes new work. */
+    private boolean canBeTakenOver(ResourceState state) {
+        return state.owned || state.canEarmark(0) || (atLevelTwo() && !state.ownerSilent());
+    }
+
+    private boolean atLevelTwo() {
+        return states.estate().hasLevel(FeatureLevel.TWO);
     }
 
     /** What the old query holds of resources that have moved, while both owners answer and the capacity suffices. */
@@ -127,9 +184,8 @@ public final class Takeovers {
         return roomOf(query).map((index, amount) -> {
             ResourceState heir = states.get(estate.successor(index));
             boolean sound = heir.owned ? !states.ledger().draining(heir.index) : !heir.mayBeDraining();
-            return heir.index != index && sound && !states.get(index).ownerSilent() && estate.hasLevel(FeatureLevel.TWO)
-                    ? amount
-                    : 0;
+            boolean covered = !states.get(index).ownerSilent() || states.isLeftToHeir(index);
+            return heir.index != index && sound && covered && atLevelTwo() ? amount : 0;
         });
     }
 

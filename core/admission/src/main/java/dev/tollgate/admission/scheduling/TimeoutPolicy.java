@@ -1,8 +1,8 @@
 package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
-import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
@@ -10,8 +10,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
-import java.util.HashMap;
-import java.util.Map;
+import java.time.Duration;
 
 /**
  * Every deadline in a query's life. Only progress rests on them, never a promise.
@@ -29,28 +28,25 @@ public final class TimeoutPolicy {
     /** The longest wait for news of a release in another cell. */
     public static final long LONGEST_NEWS_WAIT = 750 * Timeline.MILLISECOND;
 
-    /** A resource that was found full this recently is believed at once, so that overload makes nobody wait. */
-    private static final long BELIEVED_FULL = 20 * Timeline.SECOND;
-
     /** The longest that a query tries its luck before room is held for it. */
     private static final long LONGEST_LUCK = 60 * Timeline.SECOND;
+
+    /** The one wait that outlasts the budget, since a refusal would blame a cell that answers. */
+    private static final long LONGEST_LOAN_WAIT = 3 * SECURING_TIME;
 
     private static final int MAX_FAILED_PLANS = 4;
 
     private final Timeline time;
     private final ResourceStates states;
     private final Silences silences;
+    private final Calendar calendar;
     private final long settledAt;
-
-    /** By resource, when a query last found no room there, and the arrival stamp of the one that waits for news of a release. */
-    private final Map<Integer, Long> foundFullAt = new HashMap<>();
-
-    private final Map<Integer, Long> doubtedBy = new HashMap<>();
 
     TimeoutPolicy(LeaderContext context) {
         time = context.time();
         states = context.states();
         silences = context.silences();
+        calendar = context.calendar();
         settledAt = states.ledger().liveLeases() > 0 ? time.now() + SETTLING : Timeline.LONG_AGO;
     }
 
@@ -67,6 +63,11 @@ public final class TimeoutPolicy {
 
     boolean mayPlanAgain(Attempt attempt) {
         return attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline;
+    }
+
+    /** A loan from a cell that answers is only late, as when it must first be recalled from afar. */
+    void awaitLateLoans(Attempt attempt) {
+        attempt.deadline = Math.max(attempt.deadline, attempt.waitsUntil + LONGEST_LOAN_WAIT);
     }
 
     /** Held room costs others, so a query first tries its luck for a fifth of the time that it may wait. */
@@ -92,50 +93,34 @@ public final class TimeoutPolicy {
         }
         long until = refusal.reason().equals(Reasons.UNREACHABLE)
                 ? Math.min(silences.hopeEndsAt(), attempt.waitsUntil + Silences.GRACE)
-                : Math.max(settledAt, newsAwaitedUntil(attempt, refusal));
+                : Math.max(
+                        settledAt, Math.max(newsAwaitedUntil(attempt, refusal), newDayAwaitedUntil(attempt, refusal)));
         until = Math.max(until, attempt.waitsUntil);
         // The arrival stamp may run a little ahead of the clock, and that is no reason to wait.
         return until > attempt.arrivedAt ? until : Timeline.LONG_AGO;
     }
 
-    /** The query that doubted a full resource was right, so the next may doubt it too. */
-    void foundRoom(Attempt attempt) {
-        if (attempt.waits > 0 && !attempt.mayWait()) {
-            doubtedBy.forEach((resource, arrivedAt) -> {
-                if (arrivedAt == attempt.arrivedAt) {
-                    foundFullAt.remove(resource);
-                }
-            });
-        }
-    }
-
-    /** Room that another cell has just released still looks taken. The first query to find it so waits for the news. */
+    /** Room that another cell has released still looks taken until the news is here, though its holder has been answered. */
     private long newsAwaitedUntil(Attempt attempt, Decision.Rejection refusal) {
-        long until = attempt.arrivedAt + Math.min(LONGEST_NEWS_WAIT, silences.limit());
-        if (states.estate().hasGuarantees()
-                && refusal.blockedBy().stream().anyMatch(blocker -> hidesGuarantee(blocker, attempt))) {
-            return until;
-        }
-        // A query that waits anyway must not use up the doubt.
-        if (!refusal.reason().equals(Reasons.NO_CAPACITY) || attempt.waitsUntil >= until) {
-            return Timeline.LONG_AGO;
-        }
-        boolean doubts = false;
-        for (Decision.Blocker blocker : refusal.blockedBy()) {
-            ResourceState state = states.named(blocker.resource());
-            Long lastFull = foundFullAt.put(state.index, time.now());
-            if ((lastFull == null || time.now() - lastFull > BELIEVED_FULL) && state.usedByOthers() > 0) {
-                doubtedBy.put(state.index, attempt.arrivedAt);
-            }
-            doubts |= doubtedBy.getOrDefault(state.index, Timeline.LONG_AGO) == attempt.arrivedAt;
-        }
-        return doubts ? until : Timeline.LONG_AGO;
+        boolean lacksRoom =
+                refusal.reason().equals(Reasons.NO_CAPACITY) || refusal.reason().equals(Reasons.OVER_QUOTA);
+        boolean doubts = refusal.blockedBy().stream()
+                .anyMatch(blocker ->
+                        (lacksRoom && states.named(blocker.resource()).usedByOthers() > 0)
+                                || hidesGuarantee(blocker, attempt));
+        return doubts ? attempt.arrivedAt + Math.min(LONGEST_NEWS_WAIT, silences.limit()) : Timeline.LONG_AGO;
     }
 
-    /**
-     * Cells that race for a site's last shared cores each count them until their loans are settled. The site then seems to
-     * have less free than the tenant's own pool there, which cannot last.
-     */
+    /** Yesterday's bills go once every cell has begun the day, which takes them a moment to tell each other. */
+    private long newDayAwaitedUntil(Attempt attempt, Decision.Rejection refusal) {
+        long left = LONGEST_NEWS_WAIT
+                - Math.floorMod(calendar.dateMs(), Duration.ofDays(1).toMillis()) * Timeline.MILLISECOND;
+        return refusal.reason().equals(Reasons.OVER_BUDGET) && left > 0
+                ? Math.min(time.now() + left, attempt.arrivedAt + LONGEST_NEWS_WAIT)
+                : Timeline.LONG_AGO;
+    }
+
+    /** A site's figure may be older than its pool's, and then seems to leave less than the tenant's own pool there. */
     private boolean hidesGuarantee(Decision.Blocker blocker, Attempt attempt) {
         TenantLimit tenant = states.estate().rulesOf(attempt.query.tenant());
         return tenant.guaranteedCores().containsKey(blocker.resource())

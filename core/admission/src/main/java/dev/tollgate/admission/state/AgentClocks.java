@@ -1,6 +1,7 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.ClockReading;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ public final class AgentClocks {
     private static final int WITNESSES = 8;
 
     private static final long RECENT = 2 * Timeline.SECOND;
+    private static final long REMEMBERED = 10 * Timeline.SECOND;
 
     /** The agent read its clock between the sending of a probe and the coming of its echo. */
     private record Sighting(ClockReading reading, long sentAt, long heardAt) {}
@@ -32,13 +34,26 @@ public final class AgentClocks {
 
     /** Readings that are sure to have been taken before now. */
     public List<ClockReading> readings() {
-        byClock.values().removeIf(sighting -> time.now() - sighting.heardAt > RECENT);
+        byClock.values().removeIf(sighting -> time.now() - sighting.heardAt > REMEMBERED);
         return byClock.values().stream()
+                .filter(sighting -> time.now() - sighting.heardAt <= RECENT)
                 .sorted(Comparator.<Sighting>comparingLong(sighting -> sighting.heardAt - sighting.sentAt)
                         .thenComparingLong(sighting -> sighting.reading.clock()))
                 .limit(WITNESSES)
                 .map(Sighting::reading)
                 .toList();
+    }
+
+    /** How far each agent's date is ahead of this leader's monotonic clock. */
+    List<Long> dateOffsetsMs() {
+        List<Long> offsets = new ArrayList<>();
+        for (Sighting sighting : byClock.values()) {
+            Long dateMs = sighting.reading.dateMs();
+            if (dateMs != null && time.now() - sighting.heardAt <= REMEMBERED) {
+                offsets.add(dateMs - sighting.heardAt / Timeline.MILLISECOND);
+            }
+        }
+        return offsets;
     }
 
     /** A time on this leader's clock that is no later than the readings, or {@link Timeline#LONG_AGO} if none is known. */

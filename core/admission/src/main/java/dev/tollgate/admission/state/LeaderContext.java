@@ -16,12 +16,14 @@ public record LeaderContext(
         Proposals proposals,
         Silences silences,
         AgentClocks agentClocks,
+        Calendar calendar,
         GuardedPricing pricing,
         Outbox outbox) {
     public static LeaderContext open(Applied opening, String node, Policy policy, Outbox outbox, long now) {
         LedgerView view = opening.books();
         Timeline time = new Timeline(now);
         ResourceStates states = new ResourceStates(view);
+        AgentClocks clocks = new AgentClocks(time);
         return new LeaderContext(
                 node,
                 opening.epoch(),
@@ -31,7 +33,8 @@ public record LeaderContext(
                 new LiveLeases(opening, states),
                 new Proposals(opening.epoch(), time, states, outbox),
                 new Silences(view.estate(), time),
-                new AgentClocks(time),
+                clocks,
+                new Calendar(view.dateMs(), time, clocks),
                 new GuardedPricing(policy, view.estate(), view.cell(), outbox),
                 outbox);
     }

@@ -70,14 +70,14 @@ public final class LiveLeases {
     /** After they are, since one of them may have seen a lease that a later one ended. */
     public void removeReleased(Applied applied) {
         for (Decided ended : applied.released()) {
-            pins.count(byId.remove(ended.decision().id()), -1);
+            pins.remove(byId.remove(ended.decision().id()));
             if (!predecessors.isEmpty()) {
                 predecessors.remove(ended.decision().id());
             }
         }
         for (String id : applied.vacated()) {
             ReplacedLease old = requireNonNull(replaced.remove(id));
-            pins.count(old.lease(), -1);
+            pins.remove(old.lease());
             predecessors.computeIfPresent(
                     old.successor(), (successor, line) -> line.remove(id) && line.isEmpty() ? null : line);
         }

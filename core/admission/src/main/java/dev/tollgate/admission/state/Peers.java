@@ -10,10 +10,16 @@ import java.util.stream.IntStream;
 
 /** The other cells, and which cells are fenced. */
 public final class Peers {
+    /** A round trip and a commit take less. A cell that cannot be sent the version, as one that is not heard, must go on. */
+    private static final long LONGEST_CATCH_UP = 1500 * Timeline.MILLISECOND;
+
     private final ResourceStates states;
     private final Timeline time;
     private final List<Peer> peers = new ArrayList<>();
     private final BitSet fencesProposed = new BitSet();
+
+    private long latestVersion;
+    private long catchUpUntil = Timeline.LONG_AGO;
 
     Peers(ResourceStates states, Timeline time) {
         this.states = states;
@@ -64,6 +70,26 @@ public final class Peers {
         return states.ledger().fenced(cell) || fencesProposed.get(cell);
     }
 
+    /** The cells that this leader hears. */
+    public List<Integer> heard() {
+        return peers.stream()
+                .filter(peer -> peer.current() != null)
+                .map(peer -> peer.cell)
+                .toList();
+    }
+
+    /** Whether this leader hears the cell, or hears another that does. */
+    public boolean anyoneHears(int cell) {
+        return !get(cell).silent()
+                || peers.stream().anyMatch(peer -> {
+                    Message.Gossip gossip = peer.current();
+                    Message.Status status = gossip == null ? null : gossip.status();
+                    return status != null
+                            && status.hears() != null
+                            && status.hears().contains(cell);
+                });
+    }
+
     /** Whether each other cell is fenced, or has last said something that passes the test. */
     public boolean allSay(Predicate<Message.Gossip> test) {
         return peers.stream().allMatch(peer -> {
@@ -74,5 +100,17 @@ public final class Peers {
 
     public boolean allHaveThisVersion() {
         return allSay(gossip -> gossip.charterVersion() == states.version());
+    }
+
+    public void heardOfVersion(long version) {
+        if (version > Math.max(latestVersion, states.version())) {
+            latestVersion = version;
+            catchUpUntil = time.now() + LONGEST_CATCH_UP;
+        }
+    }
+
+    /** Until when nothing is to be planned, since another cell has a later topology. */
+    public long behindUntil() {
+        return states.version() < latestVersion ? catchUpUntil : Timeline.LONG_AGO;
     }
 }

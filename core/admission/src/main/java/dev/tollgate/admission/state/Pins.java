@@ -4,7 +4,9 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
+import dev.tollgate.ledger.Terms;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +21,9 @@ public final class Pins {
     private final ResourceStates states;
     private final Map<Integer, NavigableMap<Long, Long>> amounts = new TreeMap<>();
 
+    /** By owner, whether a pin has ended since they were last listed. */
+    private final BitSet ended = new BitSet();
+
     Pins(ResourceStates states) {
         this.states = states;
     }
@@ -28,8 +33,9 @@ public final class Pins {
         return lease.lengthMs() > Loans.USUAL_LEASE_S * 1000;
     }
 
-    /** Those on the owner's resources that end after that lease time. */
+    /** Lists those on the owner's resources that end after that lease time. */
     public List<TermRequest.Pin> past(long clockMs, int owner) {
+        ended.clear(owner);
         List<TermRequest.Pin> pins = new ArrayList<>();
         amounts.forEach((resource, byEnd) -> {
             if (states.get(resource).resource().owner() == owner) {
@@ -38,6 +44,22 @@ public final class Pins {
             }
         });
         return pins;
+    }
+
+    /** If so, the owner must be told at once, or this cell's loss would strand room for a lease that is over. */
+    public boolean haveEnded(int owner) {
+        return ended.get(owner);
+    }
+
+    void remove(@Nullable HeldLease lease) {
+        count(lease, -1);
+        if (lease != null
+                && mayBeNeededBy(lease)
+                && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
+            for (int resource : lease.claims().resources()) {
+                ended.set(states.get(resource).resource().owner());
+            }
+        }
     }
 
     void count(@Nullable HeldLease lease, int sign) {

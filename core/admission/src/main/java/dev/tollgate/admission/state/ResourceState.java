@@ -35,6 +35,7 @@ public final class ResourceState {
 
     // From the probes.
     private long healthy = Long.MAX_VALUE;
+    private long healthFellAt = Timeline.LONG_AGO;
     private boolean reachable = true;
 
     // From the loans.
@@ -44,6 +45,10 @@ public final class ResourceState {
     private boolean ownerSilent;
     private boolean mayBeDraining;
     private long stranded;
+
+    // Only while a replacement is planned: what counts as free whatever else holds, and whether there is nothing else.
+    private long ownRoom;
+    private boolean nothingElse;
 
     ResourceState(int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange) {
         this.index = index;
@@ -97,6 +102,15 @@ public final class ResourceState {
         return healthy;
     }
 
+    public boolean hasLostWorkers() {
+        return healthy < nominal;
+    }
+
+    /** When this leader last heard of fewer healthy cores. */
+    public long healthFellAt() {
+        return healthFellAt;
+    }
+
     public boolean reachable() {
         return reachable;
     }
@@ -126,7 +140,7 @@ public final class ResourceState {
     }
 
     public long capacity() {
-        return Math.min(nominal, healthy);
+        return Math.max(ownRoom, Math.min(nominal, healthy));
     }
 
     /** What this cell has reserved or planned. */
@@ -135,7 +149,7 @@ public final class ResourceState {
     }
 
     public long used() {
-        return Math.max(0, need() + usedByOthers);
+        return nothingElse ? 0 : Math.max(0, need() + usedByOthers);
     }
 
     /** What the cell may reserve without asking anyone. */
@@ -161,12 +175,18 @@ public final class ResourceState {
 
     /** Never above the capacity, though a plan that looks ahead may count one query's release twice. */
     public long free() {
-        return Math.max(0, Math.min(capacity(), attainable() - need()));
+        return nothingElse && rule == LoanRule.SITE_OR_LINK
+                ? ownRoom
+                : Math.max(ownRoom, Math.min(capacity(), attainable() - need()));
     }
 
     /** Whether capacity or health has fallen below what is already earmarked. */
     public boolean overdrawn() {
-        return !canEarmark(0) || reserved + earmarked > capacity() || (healthy < nominal && used() - lacking > healthy);
+        return !canEarmark(0) || reserved + earmarked > capacity() || isOverItsHealth();
+    }
+
+    public boolean isOverItsHealth() {
+        return hasLostWorkers() && used() - lacking > healthy;
     }
 
     /** Has it reviewed, since something that bears on it has changed. */
@@ -192,8 +212,9 @@ public final class ResourceState {
         touch();
     }
 
-    public void setHealthy(long millicores) {
+    public void setHealthy(long millicores, long now) {
         if (healthy != millicores) {
+            healthFellAt = millicores < healthy ? now : healthFellAt;
             healthy = millicores;
             touch();
         }
@@ -249,6 +270,11 @@ public final class ResourceState {
 
     void pretendReserved(long more) {
         reserved += more;
+    }
+
+    void pretendRoom(long amount, boolean only) {
+        ownRoom = Math.min(amount, healthy);
+        nothingElse = only;
     }
 
     /** The part of the holding that may take new work. */

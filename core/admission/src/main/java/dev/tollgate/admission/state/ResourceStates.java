@@ -3,6 +3,7 @@ package dev.tollgate.admission.state;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.LoanRule;
+import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.placement.AvailableCapacity;
@@ -25,6 +26,7 @@ public final class ResourceStates implements AvailableCapacity {
     /** By the index of a site's compute, its shared pool and then its guarantees. */
     private final Map<Integer, List<ResourceState>> pools = new HashMap<>();
 
+    private boolean onlyGivenRoom;
     private List<ResourceState> changed = new ArrayList<>();
 
     ResourceStates(LedgerView opening) {
@@ -90,6 +92,11 @@ public final class ResourceStates implements AvailableCapacity {
         return states[estate().compute(pool.resource().from())];
     }
 
+    /** See {@link Terms#isLeftToHeir}. */
+    public boolean isLeftToHeir(int resource) {
+        return ledger.loans().terms().isLeftToHeir(resource, estate());
+    }
+
     /** Returns whether the estate was amended. */
     public boolean takeUp(LedgerView latest) {
         boolean amended = latest.estate().charter().version() != version();
@@ -126,6 +133,37 @@ public final class ResourceStates implements AvailableCapacity {
             return work.get();
         } finally {
             pretendReserved(claims, 1);
+        }
+    }
+
+    /** Works something out as if at least those amounts were free. */
+    public <T> T withAtLeast(Claims room, Supplier<T> work) {
+        return withRoom(
+                room, Arrays.stream(room.resources()).mapToObj(this::get).toList(), false, work);
+    }
+
+    /** Works something out as if nothing ran, and of sites and links only those amounts were free. */
+    public <T> T withOnly(Claims room, Supplier<T> work) {
+        onlyGivenRoom = true;
+        try {
+            return withRoom(room, Arrays.asList(states), true, work);
+        } finally {
+            onlyGivenRoom = false;
+        }
+    }
+
+    /** A query that shrinks may stay at a draining site. */
+    @Override
+    public boolean drainsAreOver() {
+        return onlyGivenRoom;
+    }
+
+    private static <T> T withRoom(Claims room, List<ResourceState> affected, boolean only, Supplier<T> work) {
+        affected.forEach(state -> state.pretendRoom(room.amountOf(state.index), only));
+        try {
+            return work.get();
+        } finally {
+            affected.forEach(state -> state.pretendRoom(0, false));
         }
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param withheld of what has moved to it, the most that queries from before the move may still use
  * @param peers the other cells
  * @param inLine the part of {@code waiting} that is in the waiting room. A leader of an earlier release leaves it out.
+ * @param dateErrorMs how far its leader's machine has the date ahead of the other nodes, or 0
  */
 public record CellReport(
         int cell,
@@ -40,7 +41,8 @@ public record CellReport(
         long[] withheld,
         List<Contact> peers,
         List<CapacityView.ReplicaView> replicas,
-        @Nullable Long inLine) {
+        @Nullable Long inLine,
+        long dateErrorMs) {
 
     /**
      * This leader's contact with another cell.
@@ -97,6 +99,7 @@ public record CellReport(
                 withheld,
                 peers,
                 states,
-                inLine);
+                inLine,
+                dateErrorMs);
     }
 }

@@ -70,7 +70,7 @@ public final class LoanOutlook {
                 && ledger.fenced(borrower)
                 && !ledger.mayHaveSpent(borrower, ledger.estate().resource(resource))) {
             leased += kept;
-            leasedForMs = ledger.reclaimableInMs(borrower);
+            leasedForMs = ledger.reclaimableInMs(resource, borrower);
         }
         return new Returns(lapsing, termLeftMs / 1e3, leased, leased == 0 ? 0 : leasedForMs / 1e3);
     }

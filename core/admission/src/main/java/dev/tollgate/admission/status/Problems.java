@@ -9,6 +9,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,6 +70,18 @@ public final class Problems {
         return new Problem(Problem.CELL_SILENT, cell, "The cell " + cell + " does not answer.");
     }
 
+    private static Problem dateWrong(String leader, long errorMs) {
+        Duration error = Duration.ofMillis(Math.abs(errorMs)).plusSeconds(30);
+        String size = error.toDays() > 1
+                ? error.toDays() + " days"
+                : error.toHours() > 1 ? error.toHours() + " h" : error.toMinutes() + " min";
+        return new Problem(
+                Problem.DATE_WRONG,
+                leader,
+                "The date of " + leader + " is " + size + (errorMs > 0 ? " ahead of" : " behind")
+                        + " the other nodes'. Its cell goes by theirs. Set its clock.");
+    }
+
     /** What a fenced cell still owns, and what its heirs must still withhold. */
     private static List<Problem> leftWith(Estate estate, String name, List<CellReport> reports) {
         int fenced = estate.cellIndex(name);
@@ -126,6 +139,9 @@ public final class Problems {
                     && answers(estate, report, resource.to())) {
                 found.add(new Problem(Problem.LINK_UNREACHABLE, name, "The link " + name + " is cut."));
             }
+        }
+        if (report.dateErrorMs() != 0) {
+            found.add(dateWrong(report.leader(), report.dateErrorMs()));
         }
         for (ReplicaView replica : report.replicas()) {
             String who = "The replica " + replica.name();

@@ -61,7 +61,7 @@ record StrandedLoans(Estate estate, List<LoanView> loans) {
         }
         if (budgetKept) {
             text.append(" The budget stays out until " + borrower()
-                    + " returns or, after a fence, until the day or month is over.");
+                    + " returns or the day or month is over, and its standing share until a fence too.");
         }
         return text.toString();
     }

@@ -50,10 +50,11 @@ class HandoverTest {
         the owner has not reported              | move:60 settle ap:0                             | DRAINING   |
         the owner answers for its borrowers     | move:60 settle eu:5 ap:3                        | DRAINING   | 5
         another cell knows a lower bound        | move:60 settle eu:5 bound:2                     | DRAINING   | 2
-        a fenced owner's report is not used     | move:60 settle eu:0 fence ap:3 wait:61          | OUTWAITING |
-        its leases have ended                   | move:60 settle fence ap:3 wait:62               | DRAINING   | 3
-        each living cell must report            | move:60 settle fence wait:62                    | DRAINING   |
-        the wait counts from a later fence      | move:60 settle wait:100 fence ap:0 wait:61      | OUTWAITING |
+        a fenced owner's report is not used     | move:60 settle eu:0 fence move:60 ap:3 wait:61  | OUTWAITING |
+        its leases have ended                   | fence move:60 settle ap:3 wait:62               | DRAINING   | 3
+        each living cell must report            | fence move:60 settle wait:62                    | DRAINING   |
+        the word is not about a later fence     | move:60 settle wait:100 fence ap:0 wait:999     | OUTWAITING |
+        an owner that held nothing itself       | move:60 settle vacated fence ap:3               | DRAINING   | 3
         another cell has outwaited it           | fence move:86400 settle bound:0                 | OUTWAITING | 0
         a shorter wait counts from then         | fence move:900 settle wait:99 move:60 ap:0 wait:61 | OUTWAITING |
         and ends                                | fence move:900 settle wait:99 move:60 ap:0 wait:62 | DRAINING | 0
@@ -77,6 +78,7 @@ class HandoverTest {
             case "on" -> move("ap", null);
             case "settle" -> apply(List.of(new Entry.Settle(estate.siteCount(), estate.resourceCount())));
             case "drained" -> apply(List.of(new Entry.Drained(0)));
+            case "vacated" -> apply(List.of(new Entry.Vacated(EU, List.of(0))));
             case "wait" -> apply(Collections.nCopies(4 * number, new Entry.Tick(Ledger.MAX_TICK_MS)));
             case "eu" -> hear(EU, number, Custody.EVERYTHING);
             case "ap" -> hear(AP, number, Custody.EVERYTHING);
@@ -95,7 +97,8 @@ class HandoverTest {
     }
 
     private void hear(int cell, long use, long bound) {
-        Message.Status status = new Message.Status(null, 0, null, new long[] {use}, new long[] {bound});
+        Message.Status status =
+                new Message.Status(null, 0, null, new long[] {use}, new long[] {bound}, null, null, null);
         heard.put(cell, new Message.Gossip(cell, 1, 1, 2, null, List.of(), null, null, null, status));
     }
 

@@ -38,14 +38,13 @@ class TimeoutPolicyTest implements Outbox {
     private final TimeoutPolicy timeouts = new TimeoutPolicy(context);
 
     @ParameterizedTest
-    @CsvSource({"owner, 60, true", "other, 10, false"})
-    void aRaceForSharedCoresNeverMakesTheRefusalOfAGuaranteeFinal(String tenant, double cores, boolean waits) {
-        context.states().named("a").setLent(0, 47_000, 0);
-        context.states().named(Guarantees.sharedPool("a")).setLent(0, 47_000, 0);
-
-        assertThat(waitsAfterRefusal("other", 10))
-                .as("the first to find it full")
-                .isTrue();
+    @CsvSource({"owner, 60, true, true", "other, 10, true, true", "other, 10, false, false"})
+    void aRefusalIsFinalAtOnceOnlyIfThisCellHoldsTheRoom(
+            String tenant, double cores, boolean elsewhere, boolean waits) {
+        for (String resource : List.of("a", Guarantees.sharedPool("a"))) {
+            context.states().named(resource).setLent(0, elsewhere ? 47_000 : 0, 0);
+            context.states().named(resource).addBooked(elsewhere ? 0 : 40_000, 0);
+        }
         assertThat(waitsAfterRefusal(tenant, cores)).isEqualTo(waits);
     }
 

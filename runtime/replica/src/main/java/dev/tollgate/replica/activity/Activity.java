@@ -121,7 +121,7 @@ public final class Activity implements History {
             Running query = running(admit.query(), admit.decision(), lastSeq, nowMs);
             TenantDay day = dayOf(query);
             day.accrue(nowMs);
-            day.admitted(nowMs, admit.decision().placement().usd());
+            day.admitted(nowMs, admit.billedUsd());
             hold(query);
         } else if (event instanceof Event.Release release) {
             Running query = running.remove(release.id());
@@ -141,11 +141,12 @@ public final class Activity implements History {
 
     /** Called for each batch that the ledger has taken, after its events. */
     public synchronized void applied(Batch batch) {
-        moveTo(batch.timeMs());
         if (batch.seq() == 0) {
             // Only held leases keep a leader logging, so without them nobody knows when the last one stopped.
             incidents.epochOpened(heldLeases && lastBatchMs > 0 ? lastBatchMs : batch.timeMs(), batch.timeMs());
+            return; // Its date is only one machine's, so nothing is counted or forgotten by it.
         }
+        moveTo(batch.timeMs());
         for (Entry entry : batch.entries()) {
             if (entry instanceof Entry.Problems logged) {
                 incidents.logged(logged.leader(), logged.problems(), batch.timeMs());

@@ -55,8 +55,8 @@ final class Incidents {
                             ? "The cell " + cell + " stood still, until " + by + " led it again."
                             : "The cell " + cell + " changed its leader from " + leader + " to " + by + ".",
                     null,
-                    Instant.ofEpochMilli(takeover.fromMs),
-                    Instant.ofEpochMilli(takeover.untilMs),
+                    Instant.ofEpochMilli(Math.min(nowMs, takeover.fromMs)),
+                    Instant.ofEpochMilli(Math.min(nowMs, takeover.untilMs)),
                     List.of(cell)));
         }
         leader = by;

@@ -140,6 +140,18 @@ class ActivityTest {
     }
 
     @Test
+    void anOpeningWithAWrongDateErasesNothing() {
+        refuse("q", "a", "congested");
+        apply(new Entry.Problems("first", List.of()));
+        take(Batch.opening(++epoch, nowMs + 400 * 24 * HOUR_MS));
+        nowMs += 4000;
+        take(new Batch(epoch, 1, nowMs, List.of(new Entry.Problems("second", List.of()))));
+
+        assertThat(LongStream.of(view().refused()).sum()).isEqualTo(1);
+        assertThat(view().incidents()).extracting(Incident::end).containsExactly(Instant.ofEpochMilli(nowMs));
+    }
+
+    @Test
     void madeUpTenantsCannotFillTheMemory() {
         for (int number = 0; number < 2 * Activity.MOST_TENANTS; number++) {
             refuse("q" + number, "t" + number, "congested");

@@ -88,7 +88,8 @@ public final class Switchboard implements Agent.Network {
     /** Makes this process answer the probes for its site, with the healthy millicores of that moment, if known. */
     public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
         long run = new SecureRandom().nextLong();
-        Agent siteAgent = new Agent(config.site(), this, () -> new ClockReading(run, Monotonic.micros()));
+        Agent siteAgent = new Agent(
+                config.site(), this, () -> new ClockReading(run, Monotonic.micros(), System.currentTimeMillis()));
         agent = message -> healthyMillicores.get().ifPresent(healthy -> siteAgent.receive(message, healthy));
     }
 

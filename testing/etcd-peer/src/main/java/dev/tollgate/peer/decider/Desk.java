@@ -136,7 +136,8 @@ final class Desk implements AutoCloseable {
                 byResource(resource -> 0),
                 List.of(),
                 List.of(),
-                null);
+                null,
+                0);
     }
 
     private long[] byResource(IntToLongFunction figure) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Amends the topology, adds cells, moves sites and quotas, and stops, fences and replaces cells. */
@@ -34,6 +35,7 @@ final class Operator {
     private final Map<String, Site> acknowledged = new LinkedHashMap<>();
     private Estate known;
     private int cellsNamed;
+    private long spokeAt = Long.MIN_VALUE;
 
     /** Each version is announced as soon as one cell has acknowledged it, though it may yet be lost with that cell. */
     Operator(World world, FaultDice dice, Calls calls, RandomEstate estates, Consumer<Estate> announce) {
@@ -47,6 +49,7 @@ final class Operator {
 
     void start() {
         world.scheduler().every(LOOK_EVERY, this::followUp);
+        world.scheduler().every(LOOK_EVERY, this::speakForLaterFences);
     }
 
     /** The latest version that every cell has, so that every query that names its sites is valid. */
@@ -235,6 +238,32 @@ final class Operator {
             world.addCell(latest);
         }
         known = new Estate(latest);
+    }
+
+    /** A cell that is fenced after a move is waited for a day, unless the operator gives the word again. */
+    private void speakForLaterFences() {
+        LedgerView first = running().get(0).books();
+        List<Integer> fenced = IntStream.range(0, first.estate().cellCount())
+                .filter(first::fenced)
+                .boxed()
+                .toList();
+        boolean needed = first.estate().moves().stream()
+                .filter(move -> first.fenced(move.formerOwner())
+                        && isWithheld(first.estate().successor(move.from())))
+                .anyMatch(move ->
+                        fenced.stream().anyMatch(cell -> move.leasesEndInS(cell) > RandomQueries.LONGEST_LEASE_S));
+        if (needed && !first.fenced(first.cell()) && world.scheduler().now() > spokeAt + Scheduler.SECOND) {
+            spokeAt = world.scheduler().now();
+            Assignment word = new Assignment(false, List.of(), List.of(), null, RandomQueries.LONGEST_LEASE_S);
+            change(
+                    first.estate().hasLevel(FeatureLevel.TWO)
+                            ? new Request.Assign(running().get(0).name(), word, latest().version())
+                            : new Request.RaiseFeatureLevel(FeatureLevel.LATEST));
+        }
+    }
+
+    private boolean isWithheld(int resource) {
+        return running().stream().anyMatch(group -> group.books().custody().withheld(resource) > 0);
     }
 
     private ClusterConfig latest() {

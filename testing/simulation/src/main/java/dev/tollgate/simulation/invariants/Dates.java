@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.World;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ final class Dates implements Invariant.Bookkeeper {
         return requireNonNull(admittedOn.get(id));
     }
 
-    /** That of the cell's latest batch. */
+    /** That of the cell's latest batch. From level 2 on, an opening's does not count. */
     long committedMs(int cell) {
         return requireNonNull(committed.get(cell));
     }
@@ -44,7 +45,11 @@ final class Dates implements Invariant.Bookkeeper {
     @Override
     public void committed(int cell, Applied applied) {
         Long dateMs = uncommitted.remove(new Place(cell, applied.epoch(), applied.seq()));
-        committed.put(cell, dateMs == null ? world.wallMs() : dateMs);
+        if (dateMs != null
+                || !committed.containsKey(cell)
+                || !applied.books().estate().hasLevel(FeatureLevel.TWO)) {
+            committed.put(cell, dateMs == null ? world.wallMs() : dateMs);
+        }
     }
 
     @Override

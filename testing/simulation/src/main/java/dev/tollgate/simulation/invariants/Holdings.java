@@ -1,5 +1,7 @@
 package dev.tollgate.simulation.invariants;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
@@ -35,7 +37,8 @@ final class Holdings {
 
     /** In millionths of a dollar, by the name of each budget that its tenant had. */
     static Map<String, Long> billsOf(Event.Admit admit, ClusterConfig config) {
-        long microUsd = (long) Math.ceil(admit.decision().placement().usd() * 1e6);
+        long microUsd = (long) Math.ceil(admit.decision().placement().usd() * 1e6)
+                - Math.round(requireNonNullElse(admit.alreadyPaidUsd(), 0.0) * 1e6);
         Map<String, Long> bills = new TreeMap<>();
         for (BillingPeriod period : BillingPeriod.values()) {
             limitOf(admit, config)

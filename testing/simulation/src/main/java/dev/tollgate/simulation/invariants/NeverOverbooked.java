@@ -16,7 +16,7 @@ import java.util.Map;
 
 /**
  * Promise 1: the live admissions of all cells together stay within each capacity and quota in force. And a leader that
- * knows of a lower capacity admits nothing above it, though it is not in force yet.
+ * knows of a lower capacity admits nothing above it, though it is not in force yet, but for a replacement that takes no more of it.
  */
 public final class NeverOverbooked implements Invariant {
     private record Live(String id, int cell, double leaseS, Estate estate, Map<String, Long> held) {}
@@ -25,6 +25,9 @@ public final class NeverOverbooked implements Invariant {
     private final Capacities capacities;
     private final Map<String, Live> live = new LinkedHashMap<>();
     private final Map<String, Long> promisedUntil = new HashMap<>();
+    /** By ID, the most that it or any query that it replaced has held. */
+    private final Map<String, Map<String, Long>> rooms = new HashMap<>();
+
     /** By owner and borrower, the latest. */
     private final Map<List<Integer>, Long> writeOffs = new HashMap<>();
 
@@ -50,10 +53,18 @@ public final class NeverOverbooked implements Invariant {
         } else if (event instanceof Event.Admit admit) {
             Estate estate = capacities.estateOf(cell);
             Map<String, Long> held = Holdings.of(admit, estate.charter());
+            Map<String, Long> room = rooms.getOrDefault(admit.query().replaces(), Map.of());
+            Map<String, Long> most = new HashMap<>(room);
+            held.forEach((resource, amount) -> most.merge(resource, amount, Math::max));
+            rooms.put(admit.id(), most);
             live.put(admit.id(), new Live(admit.id(), cell, admit.query().leaseS(), estate, held));
             held.forEach((resource, amount) -> {
                 if (amount > 0) {
-                    check(resource, capacities.limitFor(admit.id(), resource));
+                    check(
+                            resource,
+                            amount > room.getOrDefault(resource, 0L)
+                                    ? capacities.limitFor(admit.id(), resource)
+                                    : capacities.inForce(resource));
                 }
             });
         } else if (event instanceof Event.Release release) {

@@ -37,8 +37,11 @@ public final class OldNodesCanRead implements Invariant {
         for (Entry entry : batch.entries()) {
             check(entry);
             // The last release would skip the field, and so book the admission differently.
-            if (!raised && entry instanceof Entry.Admit admit && admit.carried() != null) {
-                throw new Violation(this, admit.query().id() + " carries room over before the feature level rose");
+            if (!raised
+                    && entry instanceof Entry.Admit admit
+                    && (admit.carried() != null || admit.paidMicroUsd() != null)) {
+                throw new Violation(
+                        this, admit.query().id() + " carries room or a bill over before the feature level rose");
             }
         }
     }

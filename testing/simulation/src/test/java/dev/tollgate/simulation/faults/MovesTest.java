@@ -5,6 +5,7 @@ import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Site;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,20 @@ class MovesTest {
                 .isTrue();
         regions.complete(next);
         regions.stage.checkRecovery();
+    }
+
+    @Test
+    void aSiteThatHasMovedAndIsRetiredStillShowsWhatRunsThere() {
+        regions.admit(regions.pinned(EU, "eu2", 80).withLeaseS(600));
+        regions.move(NA, List.of("eu2"), List.of(), null);
+        regions.editSite("eu2", 10, Site.State.RETIRED);
+        assertThat(regions.stage
+                        .world
+                        .group(NA)
+                        .leader()
+                        .peek()
+                        .withheld()[regions.estate().resourceIndex("eu2")])
+                .isEqualTo(80_000);
     }
 
     @ParameterizedTest

@@ -84,7 +84,14 @@ class PlantedBugsTest {
                 .toList();
         return new Entry.GrantTerm(
                 grant.borrower(),
-                new TermRequest(asked.leader(), asked.stamp(), asked.lapses(), asked.version(), asked.clockMs(), pins));
+                new TermRequest(
+                        asked.leader(),
+                        asked.stamp(),
+                        asked.lapses(),
+                        asked.version(),
+                        asked.clockMs(),
+                        pins,
+                        asked.dateMs()));
     }
 
     @Test
@@ -121,7 +128,14 @@ class PlantedBugsTest {
         assertCaught(
                 DecisionsNeverChange.class,
                 PlantedBugs.inStatus(status -> new Message.Status(
-                        status.lineage(), status.events(), null, status.formerUse(), status.bounds())));
+                        status.lineage(),
+                        status.events(),
+                        null,
+                        status.formerUse(),
+                        status.bounds(),
+                        status.formerReserved(),
+                        status.hears(),
+                        status.day())));
     }
 
     @Test

@@ -11,12 +11,15 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.simulation.ThreeContinents;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Scripts the three continents as a client and an operator would. Each site has 320 cores. */
@@ -135,12 +138,46 @@ final class Regions {
                 estate().charter().version()));
     }
 
+    void edit(UnaryOperator<Site> sites, UnaryOperator<List<Link>> links) {
+        Topology before = estate().topology();
+        change(new Request.Amend(
+                new Topology(
+                        before.sites().stream().map(sites).toList(), links.apply(before.links()), before.tenants()),
+                estate().charter().version()));
+    }
+
+    void editSite(String name, int servers, Site.State state) {
+        edit(
+                site -> site.name().equals(name)
+                        ? new Site(name, site.region(), servers, site.coresPerServer(), state)
+                        : site,
+                links -> links);
+    }
+
+    /** One core at the second site, on data from the first at that rate. */
+    Query streaming(int cell, String from, String to, double gbps) {
+        Input input = new Input("", List.of(from), gbps, 1, 0, false, null, List.of(from, to));
+        return new Query(
+                newId(cell), 8, 1e9, "default", Map.of(), null, 0, null, 30, List.of(to), false, List.of(input));
+    }
+
+    /** Renews it every 5 s, and returns whether it may still run. */
+    boolean keeps(String id, int seconds) {
+        for (int passed = 0; passed < seconds; passed += 5) {
+            stage.runFor(5);
+            if (!(ask(id, new Request.Renew(id)) instanceof Answer.Recorded)) {
+                return false;
+            }
+        }
+        return read(id).mayRun();
+    }
+
     Estate estate() {
         return stage.world.group(firstLiving()).books().estate();
     }
 
     void passADay() {
-        stage.world.groups().forEach(group -> group.leader().jumpWallClock(DAY_MS + 120_000));
+        stage.world.moveDateOn(Duration.ofMillis(DAY_MS + 120_000));
         stage.runFor(15);
     }
 
@@ -167,7 +204,7 @@ final class Regions {
         return answer instanceof Answer.Recorded recorded ? recorded.record() : ((Answer.Conflict) answer).record();
     }
 
-    private Answer ask(int cell, Request request) {
+    Answer ask(int cell, Request request) {
         List<Answer> answers = new ArrayList<>();
         stage.world.group(cell).leader().request(request, answers::add);
         for (int steps = 0; steps < 1200 && answers.isEmpty(); steps++) {

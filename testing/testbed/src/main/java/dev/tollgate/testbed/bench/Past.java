@@ -123,7 +123,8 @@ final class Past {
                     List.of(),
                     empty.fencedOnMs(),
                     List.of(),
-                    List.of());
+                    List.of(),
+                    0);
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }
     }

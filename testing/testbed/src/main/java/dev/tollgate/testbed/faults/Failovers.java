@@ -50,18 +50,16 @@ final class Failovers {
             long deadUs = ClientClock.micros();
             stage.pass(4);
             double seconds = (deadUs - killedUs) / 1e6
-                    + stage.crowd
-                            .sample()
-                            .where(one -> stage.homeOf(one).equals(cell))
-                            .secondsToFirstDecision(deadUs);
+                    + stage.awaitFirst(one -> stage.homeOf(one).equals(cell), deadUs);
             stage.verdict.note("%s decides again after %.2f s".formatted(cell.name(), seconds));
             times.add(seconds);
             stage.endure(fault, 0);
         }
         Collections.sort(times);
         double worst = times.get(KILLS - 1);
-        stage.verdict.target(
-                worst <= KILL_TARGET_S,
+        stage.verdict.recovery(
+                worst,
+                KILL_TARGET_S,
                 "in %d kills: median %.2f s, worst %.2f s".formatted(KILLS, times.get(KILLS / 2), worst));
     }
 
@@ -87,7 +85,7 @@ final class Failovers {
             long lost = held.stream()
                     .filter(one -> one.lost().isDone() || !one.mayRun())
                     .count();
-            stage.verdict.target(lost == 0, "  %d of their %d leases are lost".formatted(lost, held.size()));
+            stage.verdict.require(lost == 0, "  %d of their %d leases are lost".formatted(lost, held.size()));
             held.forEach(one -> stage.crowd.calls.after(0, () -> one.complete(null)));
             stage.endure(fault, 0);
         }

@@ -85,7 +85,7 @@ final class LostLoans {
                 Poll.until(Stage.EVENTUALLY, () -> lentTo(stage, lost, owner) <= pinned)
                         && lentTo(stage, lost, owner) == pinned,
                 "all of it lapses, but for what the long lease holds");
-        stage.verdict.target(secondsSince(lostUs) <= 120, "  after %.1f s".formatted(secondsSince(lostUs)));
+        stage.verdict.require(secondsSince(lostUs) <= 120, "  after %.1f s".formatted(secondsSince(lostUs)));
         long lapsedUs = ClientClock.micros();
         stage.verdict.require(held.stream().noneMatch(Reservation::mayRun), "  by when its holders have stopped");
         takeEach(stage, sites, 0.5, owner, 10).forEach(Reservation::close);

@@ -60,8 +60,9 @@ final class Recoveries {
             stage.pass(12);
             Sample all = stage.crowd.sample();
             double seconds = (deadUs - killedUs) / 1e6
-                    + all.where(one -> stage.homeOf(one).equals(cell)).secondsToFirstAdmission(deadUs);
-            stage.verdict.target(seconds <= 5, "%s admits again after %.1f s".formatted(cell.name(), seconds));
+                    + stage.awaitFirst(
+                            one -> one.admitted() && stage.homeOf(one).equals(cell), deadUs);
+            stage.verdict.recovery(seconds, 5, "%s admits again after %.1f s".formatted(cell.name(), seconds));
             stage.verdict.note("  its own, sent meanwhile: "
                     + all.where(one -> stage.homeOf(one).equals(cell))
                             .sentIn(killedUs, killedUs + 2 * SECOND_US)
@@ -112,7 +113,8 @@ final class Recoveries {
         judgeSide(stage, "outside it", during.where(inside.negate()), healedUs, site -> !region.contains(site));
         double backS =
                 all.where(inside).where(one -> !region.containsAll(one.sites())).secondsToFirstAdmission(healedUs);
-        stage.verdict.note("the first admission across it came %.1f s after the repair".formatted(backS));
+        stage.verdict.require(
+                Double.isFinite(backS), "the first admission across it came %.1f s after the repair".formatted(backS));
         stage.verdict.note("from 5 s after: "
                 + all.sentIn(healedUs + 5 * SECOND_US, Long.MAX_VALUE).figures());
     }
@@ -121,7 +123,11 @@ final class Recoveries {
         Sample admitted = sent.where(one -> one.admitted() && one.answeredUs() < healedUs);
         int across = admitted.where(one -> !one.sites().stream().allMatch(near)).size();
         stage.verdict.note(side + ": " + sent.figures());
-        stage.verdict.target(admitted.size() > 0, "  %,d admitted while it lasted".formatted(admitted.size()));
+        boolean hasACell = stage.estate.cells().stream()
+                .anyMatch(cell -> 2 * cell.replicaSites().stream().filter(near).count()
+                        > cell.replicaSites().size());
+        stage.verdict.require(
+                admitted.size() > 0 || !hasACell, "  %,d admitted while it lasted".formatted(admitted.size()));
         stage.verdict.require(across == 0, "  %d admitted across it".formatted(across));
     }
 }

@@ -35,6 +35,15 @@ public final class ScenarioVerdict {
         judge(met, what, "MISSED   ", misses);
     }
 
+    /** A slow recovery misses its target, and one that never came fails. */
+    void recovery(double seconds, double targetS, String what) {
+        if (Double.isInfinite(seconds)) {
+            require(false, what);
+        } else {
+            target(seconds <= targetS, what);
+        }
+    }
+
     private void judge(boolean good, String what, String label, List<String> bad) {
         say.accept((good ? "ok       " : label) + what);
         if (!good) {

@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** All that a script works with: the cluster under load, the means to hurt it, and the verdict. */
@@ -99,6 +101,14 @@ final class Stage {
         if (!Poll.until(EVENTUALLY, crowd.calls::quiet)) {
             throw new IOException("some of the clients' calls never ended");
         }
+    }
+
+    /** The seconds until such a query that was sent since then was decided. Infinite if none ever is. */
+    double awaitFirst(Predicate<Observed> which, long sinceUs) throws IOException, InterruptedException {
+        DoubleSupplier seconds = () -> crowd.sample().where(which).secondsToFirstDecision(sinceUs);
+        return Poll.until(EVENTUALLY, () -> Double.isFinite(seconds.getAsDouble()))
+                ? seconds.getAsDouble()
+                : Double.POSITIVE_INFINITY;
     }
 
     <T> T any(List<T> choices) {

@@ -209,7 +209,7 @@ public final class World {
         return new Agent(
                 network.estate().site(site).name(),
                 new AgentWires(site),
-                () -> new ClockReading(run, (long) ((scheduler.now() - startedAt) * rate)));
+                () -> new ClockReading(run, (long) ((scheduler.now() - startedAt) * rate), wallMs()));
     }
 
     /** A late message reaches whoever leads at that node by then. */

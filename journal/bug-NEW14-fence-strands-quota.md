@@ -1,0 +1,15 @@
+# A fenced cell's share of a quota waited for an unrelated long lease
+
+Status: fixed
+
+After a fence, half of a tenant's quota stayed stranded for a day, because another tenant had held one core on a day's lease.
+
+Found by a tester that was a model, on real processes.
+
+**Cause.** A fenced cell's standing shares came back only once all its pins had ended, on any resource.
+
+**Fix.** Each share comes back but for the pins on that quota (`Loans.stillInUse`).
+
+**Test.** `FencesTest.aFencedCellsLongLeaseStrandsOfAQuotaOnlyWhatItHolds`.
+
+**Run again.** Its first case was not run again on real processes.

@@ -1,0 +1,51 @@
+package dev.tollgate.simulation.faults;
+
+import static dev.tollgate.simulation.faults.Regions.AP;
+import static dev.tollgate.simulation.faults.Regions.EU;
+import static dev.tollgate.simulation.faults.Regions.NA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.Site;
+import org.junit.jupiter.api.Test;
+
+/** What is admitted to a site that loses workers, and what its holders are told. */
+class SiteHealthTest {
+    private final Regions regions = new Regions();
+
+    @Test
+    void twoBorrowersTogetherStayWithinTheLiveWorkers() {
+        regions.fits(regions.pinned(EU, "na1", 1));
+        regions.fits(regions.pinned(AP, "na1", 1));
+        regions.admit(regions.pinned(NA, "na1", 140).withLeaseS(60));
+        regions.stage.runFor(3);
+        regions.stage.world.setHealthyMillicores(regions.estate().siteIndex("na1"), 160_000);
+        regions.stage.submit(regions.pinned(EU, "na1", 16));
+        regions.stage.submit(regions.pinned(AP, "na1", 16));
+        regions.stage.runFor(5);
+        assertThat(regions.stage.reserved("na1")).isEqualTo(156_000);
+    }
+
+    @Test
+    void aHolderHearsThatItsRetiredSiteIsDown() {
+        String id = regions.admit(regions.pinned(NA, "eu3", 1).withLeaseS(60));
+        regions.editSite("eu3", 10, Site.State.RETIRED);
+        assertThat(regions.renew(id).lease().down()).isEmpty();
+        regions.stage.world.setSiteDown(regions.estate().siteIndex("eu3"), true);
+        regions.stage.runFor(5);
+        assertThat(regions.renew(id).lease().down()).containsExactly("eu3");
+    }
+
+    @Test
+    void andThatItsRemovedLinkIsCut() {
+        String id = regions.admit(regions.streaming(NA, "na0", "na1", 1));
+        regions.edit(
+                site -> site,
+                links -> links.stream()
+                        .filter(link -> !(link.a() + link.b()).equals("na0na1"))
+                        .toList());
+        assertThat(regions.renew(id).lease().down()).isEmpty();
+        regions.stage.world.network().setCut(0, 1, true);
+        regions.stage.runFor(5);
+        assertThat(regions.renew(id).lease().down()).containsExactly("na0>na1");
+    }
+}
