@@ -6,6 +6,6 @@ Status: fixed
 
 **Found by** a reading of the code.
 
-**Fix.** The flood now grows until the cell sheds some of it. The first 100 steps and the assertions are as before.
+**Fix.** The flood now grows until the cell sheds some of it. The first 100 steps and the assertions are as before, but that an ID such as `wide429` no longer passes for a 429.
 
 `RefillIT` is unchanged. Its history is a fixed count in a fixed format, so its size does not depend on the machine, and it asserts that size.

@@ -12,4 +12,6 @@ A column `cores` or `CPUs` was read as CPU seconds, `Duration (µs)` as seconds,
 
 **Cost.** A file whose dates all look like `17/03/26` now needs `--date-order dmy`. Dates with dots are still taken as day first.
 
+**What failed.** The first fix refused the header `Table(s)`, and took `CPU(s)` for seconds. A second tester found both.
+
 **Test.** Four cases in `TraceImportTest`. The first case holds.

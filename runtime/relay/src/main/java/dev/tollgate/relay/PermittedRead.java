@@ -7,6 +7,7 @@ import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A reader's request, on its way along a route of its permit, and charged to its query.
@@ -39,9 +40,21 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
                                     .sum());
                     return forwarder.fetch(read, over);
                 })
+                .map(content -> versioned(content, read))
                 .map(content -> charged(content, content.dataBytes(read), route))
                 .andThen(opened ->
                         route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));
+    }
+
+    /** A relay of the last release drops conditions and ETags, so its bytes may be of any version. */
+    private static Content versioned(Content content, Read read) {
+        boolean conditional =
+                Stream.of("If-Match", "If-Range", "If-Unmodified-Since").anyMatch(read.headers()::containsKey);
+        if (conditional && content.isData() && !content.headers().containsKey("ETag")) {
+            content.body().close();
+            throw new ReadRefusal(502, "A relay on the route cannot check the file's version. Upgrade it.");
+        }
+        return content;
     }
 
     private static Content charged(Content content, long bytes, Permit.Route route) {

@@ -6,6 +6,7 @@ import dev.tollgate.model.QueryId;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -22,6 +23,7 @@ import java.util.regex.Pattern;
 
 /** What an engine calls. */
 final class ReadEndpoints {
+    private static final long SETTLING_MS = 250;
     private static final String QUERY = "/v1/queries/(?<id>[\\w.:+=@%-]{1,800})";
     private static final Pattern BEYOND_ASCII = Pattern.compile("[\\x80-\\xff]");
     private static final Pattern TRAFFIC = Pattern.compile(QUERY + "/traffic");
@@ -32,12 +34,14 @@ final class ReadEndpoints {
     private final LeaseWatches leases;
     private final Forwarder forwarder;
     private final ExposedFiles files;
+    private final Pauses pauses = new Pauses(Monotonic.millis());
 
     ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files) {
         this.files = files;
         this.vertx = vertx;
         this.leases = leases;
         this.forwarder = forwarder;
+        vertx.setPeriodic(Pauses.TICK_MS, timer -> hasJustWoken());
     }
 
     void serve(HttpServerRequest request) {
@@ -82,16 +86,26 @@ final class ReadEndpoints {
     /** A read takes a slot only once its lease is confirmed, so one without a token takes none. */
     private void read(HttpServerRequest request, Matcher file) {
         int input = Integer.parseInt(Objects.requireNonNullElse(file.group("input"), file.group("output")));
-        onThisLoop(leases.confirm(holder(file, request)))
+        Records.Holder holder = holder(file, request);
+        // Requests pile up during a pause, and those whose readers gave up must not spend the allowance of their
+        // retries.
+        Future<Void> settled = hasJustWoken() ? vertx.timer(SETTLING_MS) : Future.succeededFuture();
+        settled.compose(now -> onThisLoop(leases.confirm(holder)))
                 .map(held -> {
                     List<Permit.Route> routes = held.permit().choose(input, file.group("site"));
                     Pump pump = forwarder.accept(request, held.permit().owner);
                     pump.faulted().onSuccess(fault -> held.permit().traffic.countFault());
                     held.watch().guard(pump);
-                    pump.send(new PermittedRead(forwarder, request, file.group("path"), pump.over()).open(routes));
+                    if (!pump.over().isComplete()) {
+                        pump.send(new PermittedRead(forwarder, request, file.group("path"), pump.over()).open(routes));
+                    }
                     return pump;
                 })
                 .onFailure(fault -> ReadRefusal.send(fault, request.response()));
+    }
+
+    private boolean hasJustWoken() {
+        return pauses.hasJustEnded(Monotonic.millis());
     }
 
     /** Some clients send a name's bytes as they are, and each arrives as one character. */

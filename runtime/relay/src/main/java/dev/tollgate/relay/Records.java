@@ -2,6 +2,8 @@ package dev.tollgate.relay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.relay.hop.ReadRefusal;
@@ -20,23 +22,25 @@ import org.jspecify.annotations.Nullable;
 final class Records {
     private static final int TIMEOUT_MS = 5000;
     private static final int CONNECTIONS = 2048;
-    private static final int CONNECTIONS_PER_TOKEN = 64;
+    private static final int CONNECTIONS_PER_TOKEN_AND_CELL = 64;
 
     /** A query's ID, and the Authorization header of one who reads for it. */
     record Holder(String id, String authorization) {}
 
+    private final Estate founding;
     private final HttpClient client;
     private final Hedging nodes;
     private final Turns turns;
 
-    Records(Vertx vertx, @Nullable Tls tls, List<String> urls) {
+    Records(Vertx vertx, @Nullable Tls tls, List<String> urls, Estate founding) {
+        this.founding = founding;
         nodes = new Hedging(vertx, urls);
         HttpClientOptions options = new HttpClientOptions();
         if (tls != null) {
             tls.secure(options);
         }
         client = vertx.createHttpClient(options, new PoolOptions().setHttp1MaxSize(CONNECTIONS));
-        turns = new Turns(vertx, CONNECTIONS_PER_TOKEN);
+        turns = new Turns(vertx, CONNECTIONS_PER_TOKEN_AND_CELL);
     }
 
     /** Fails with a {@link ReadRefusal} if the cluster gives no record, and with anything else if it gives no answer. */
@@ -51,7 +55,17 @@ final class Records {
     private Future<Buffer> get(Holder holder, String suffix) {
         String path = "/v1/queries/" + holder.id + suffix;
         return turns.run(
-                holder.authorization, () -> nodes.ask(url -> ask(url + path, holder.authorization, holder.id)));
+                homeOf(holder.id) + " " + holder.authorization,
+                () -> nodes.ask(url -> ask(url + path, holder.authorization, holder.id)));
+    }
+
+    /** Calls take turns by cell, so that a silent one holds up no other. A later site or cell counts as one of its own. */
+    private String homeOf(String id) {
+        try {
+            return Integer.toString(founding.homeOf(id));
+        } catch (InvalidInputException later) {
+            return id.substring(id.lastIndexOf('@') + 1);
+        }
     }
 
     private Future<Buffer> ask(String url, String authorization, String id) {

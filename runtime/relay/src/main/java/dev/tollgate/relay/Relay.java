@@ -2,6 +2,7 @@ package dev.tollgate.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.model.Estate;
 import dev.tollgate.relay.hop.ClientConnections;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.transport.Address;
@@ -79,7 +80,8 @@ public final class Relay implements AutoCloseable {
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1));
         LeaseWatches leases = new LeaseWatches(
-                new Records(vertx, tls, settings.urls()), new Permits(config.site(), settings.scale(), heapBytes / 8));
+                new Records(vertx, tls, settings.urls(), new Estate(config.founding())),
+                new Permits(config.site(), settings.scale(), heapBytes / 8));
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));

@@ -4,11 +4,14 @@ import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +100,22 @@ class ChangingFilesTest {
         ByteArrayOutputStream got = new ByteArrayOutputStream();
         assertThatIOException().isThrownBy(() -> body.transferTo(got));
         assertThat(got.toByteArray()).doesNotContain(1);
+    }
+
+    @Test
+    @KnownBug("NEW35")
+    void aFileThatIsRewrittenThroughAMappingBreaksItsRead() throws Exception {
+        byte[] bytes = new byte[600_000];
+        try (FileChannel file = FileChannel.open(
+                data.resolve("mapped"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer mapped =
+                    file.map(FileChannel.MapMode.READ_WRITE, 0, bytes.length).put(0, bytes);
+            InputStream body = rig.open("c", "slow/inputs/0/files/d/mapped");
+            assertThat(body.read()).isZero();
+            Arrays.fill(bytes, (byte) 1);
+            mapped.put(0, bytes);
+            assertThatIOException().isThrownBy(body::readAllBytes);
+        }
     }
 
     private static void write(String time) throws Exception {

@@ -42,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -58,6 +59,11 @@ final class ThreeRelays implements AutoCloseable {
     final HttpClient http;
     final Map<String, Relay> relays = new HashMap<>();
     volatile boolean clusterIsDown;
+
+    /** No call about an ID that ends so is answered. */
+    volatile String silentSuffix = "@none";
+
+    final AtomicInteger unanswered = new AtomicInteger();
 
     private final Path root;
     private final long heapBytes;
@@ -127,7 +133,7 @@ final class ThreeRelays implements AutoCloseable {
 
     private static Topology topology() {
         return new Topology(
-                SITES.stream().map(name -> new Site(name, "r", 1, 1)).toList(),
+                SITES.stream().map(name -> new Site(name, name, 1, 1)).toList(),
                 List.of(new Link("a", "b", 10, 0, 1), new Link("b", "c", 10, 0, 1), new Link("a", "c", 10, 0, 1)));
     }
 
@@ -220,6 +226,10 @@ final class ThreeRelays implements AutoCloseable {
 
     private void answer(HttpServerRequest request) {
         String[] path = request.path().split("/", -1);
+        if (path[3].endsWith(silentSuffix)) {
+            unanswered.incrementAndGet();
+            return;
+        }
         Object known = (path.length > 4 ? queries : records).get(path[3]);
         int status = clusterIsDown
                 ? 503

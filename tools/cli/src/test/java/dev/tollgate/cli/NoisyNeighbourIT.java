@@ -40,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class NoisyNeighbourIT {
+    private static final String SHED = "\"status\":429";
     private static final List<String> SITES = List.of("a", "b", "c", "d");
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -94,7 +95,7 @@ class NoisyNeighbourIT {
                 "The light tenant waited " + sorted.get(49) + " ms at p50, and " + sorted.get(94) + " ms at p95.");
         assertThat(flood.stream().map(one -> one.join().body()).toList())
                 .as("the flood was more than the cell could plan")
-                .anyMatch(body -> body.contains("429"));
+                .anyMatch(body -> body.contains(SHED));
     }
 
     @Test
@@ -122,7 +123,7 @@ class NoisyNeighbourIT {
     }
 
     private static boolean wasShed(List<CompletableFuture<HttpResponse<String>>> flood) {
-        return flood.stream().anyMatch(one -> one.isDone() && one.join().body().contains("429"));
+        return flood.stream().anyMatch(one -> one.isDone() && one.join().body().contains(SHED));
     }
 
     private static Query small(String id, String tenant) {

@@ -37,14 +37,15 @@ final class CsvLog {
     private static final List<Column> NUMBERS =
             List.of(DURATION, DURATION_MS, CPU, CPU_MS, GB, BYTES, OUTPUT, OUTPUT_BYTES, VALUE);
 
-    /** Slurm lists a job's steps after it, and counts their time in the job's. */
+    /** Slurm lists a job's steps too, and counts their time in the job's. */
     private static final Pattern STEP = Pattern.compile("(\\d+([_+]\\d+)?)\\.(batch|extern|interactive|\\d+)");
 
     private final Sheet sheet;
     private final Numbers numbers;
     private final Times times;
     private final String fileKey;
-    private String lastJob = "";
+    private String lastId = "";
+    private boolean hasSteps;
 
     private CsvLog(Sheet sheet, Spelling spelling, int fileNumber) throws IOException {
         this.sheet = sheet;
@@ -54,6 +55,7 @@ final class CsvLog {
         List<Column> numeric = NUMBERS.stream().filter(sheet::has).toList();
         sheet.forEachRow(row -> {
             numeric.forEach(column -> numbers.learn(sheet.optional(row, column)));
+            learnOfSteps(sheet.optional(row, ID));
             times.learn(sheet.optional(row, CREATED));
             times.learn(sheet.optional(row, START));
             times.learn(sheet.optional(row, END));
@@ -75,7 +77,7 @@ final class CsvLog {
         }
         CsvLog log = new CsvLog(sheet, spelling, fileNumber);
         sheet.forEachRow(row -> {
-            if (log.isStepOfLastJob(row)) {
+            if (log.hasSteps && STEP.matcher(sheet.optional(row, ID)).matches()) {
                 trace.leaveOut("a step of a job");
             } else {
                 trace.add(file, row.line(), () -> log.query(row));
@@ -83,28 +85,31 @@ final class CsvLog {
         });
     }
 
-    private boolean isStepOfLastJob(Row row) {
-        String id = sheet.optional(row, ID);
+    /** An ID such as 71.0 could be anything, unless the file shows itself to be Slurm's. */
+    private void learnOfSteps(String id) {
         Matcher step = STEP.matcher(id);
-        if (step.matches() && step.group(1).equals(lastJob)) {
-            return true;
-        }
-        lastJob = id;
-        return false;
+        hasSteps |= step.matches()
+                && (step.group(1).equals(lastId)
+                        || Character.isLetter(step.group(3).charAt(0)));
+        lastId = id;
     }
 
     private LoggedQuery query(Row row) {
         sheet.checkWidth(row);
-        Instant start = instant(row, sheet.has(START) ? START : CREATED);
         List<String> tables = sheet.list(row, TABLES);
+        Instant created = instant(row, sheet.has(START) && text(row, CREATED) == null ? START : CREATED);
+        if (tables.isEmpty()) {
+            return new LoggedQuery("", created, 0, 0, List.of(), null, 0, null, null, null, 1);
+        }
+        Instant start = sheet.has(START) ? instant(row, START) : created;
         Integer days = days(row);
         return new LoggedQuery(
                 sheet.has(ID) ? sheet.required(row, ID) : fileKey + ".line" + row.line(),
-                text(row, CREATED) == null ? start : instant(row, CREATED),
+                created,
                 sheet.has(DURATION) || sheet.has(DURATION_MS)
                         ? seconds(row, DURATION, DURATION_MS)
                         : Duration.between(start, instant(row, END)).toMillis() / 1e3,
-                tables.isEmpty() ? 0 : seconds(row, CPU, CPU_MS),
+                seconds(row, CPU, CPU_MS),
                 tables.stream()
                         .map(table -> new LoggedQuery.Scan(List.of(table), null, days))
                         .toList(),

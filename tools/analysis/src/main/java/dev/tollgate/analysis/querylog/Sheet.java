@@ -34,8 +34,9 @@ final class Sheet {
     private static final int MOST_TITLE_LINES = 50;
     private static final Pattern NOT_A_WORD = Pattern.compile("[^\\p{L}\\p{N}]");
 
-    /** The unit of seconds stands apart, as in {@code cpu_s}, {@code CPU (s)} or {@code cpuS}. {@code CPUs} is a plural. */
-    private static final Pattern IN_SECONDS = Pattern.compile("(?s).*([^\\p{L}\\p{N}][sS]|\\p{Ll}S)[^\\p{L}\\p{N}]*");
+    /** The unit of seconds stands apart, as in {@code cpu_s}, {@code CPU (s)} or {@code cpuS}. {@code CPUs} and {@code CPU(s)} are plurals. */
+    private static final Pattern IN_SECONDS =
+            Pattern.compile("(?s)(?!(?i:cpu|core)\\(s\\)).*([^\\p{L}\\p{N}][sS]|\\p{Ll}S)[^\\p{L}\\p{N}]*");
 
     private static final Pattern LIST_MARKS = Pattern.compile("[\\s,;|\\[\\]{}]+");
     private static final Pattern QUOTES = Pattern.compile("[\"'`]");
@@ -66,6 +67,7 @@ final class Sheet {
         List<String> words = header.cells().stream().map(Sheet::word).toList();
         for (Column column : columns) {
             column.names().stream()
+                    .flatMap(name -> name.endsWith(".") ? Stream.of(name) : Stream.of(name, name + "."))
                     .filter(words::contains)
                     .findFirst()
                     .ifPresent(name -> positions.put(column.name(), words.indexOf(name)));

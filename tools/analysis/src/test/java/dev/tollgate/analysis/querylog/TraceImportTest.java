@@ -111,7 +111,7 @@ class TraceImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cores", "CPUs", "CPUS"})
+    @ValueSource(strings = {"cores", "CPUs", "CPUS", "CPU(s)"})
     void aCountOfCoresIsNotTakenForSeconds(String title) throws IOException {
         String log = "start,duration_s," + title + ",cpu_ms,tables\n2026-03-17 09:00,120,64,7200000,hive.web.x\n";
         assertThat(read("a.csv", log).trace().get(0).query().cores()).isEqualTo(60);
@@ -163,14 +163,15 @@ class TraceImportTest {
     @Test
     void readsSlurmsJobsOnceAndInItsClocks() throws IOException {
         Imported all = read("sacct.txt", """
-                JobID|Start|duration_s|cpu_s|tables
+                JobID|Start|duration_s|cpu_s|Table(s)
                 71|2026-03-02T09:00:00|7-04:00:00|08:30.250|hive.web.x
+                72|2026-03-02T09:00:01|00:09:00|00:18:00|hive.web.x
                 71.batch|2026-03-02T09:00:00|7-04:00:00|00:30.000|hive.web.x
                 71.0|2026-03-02T09:00:00|7-04:00:00|08:00.250|hive.web.x
                 72.1|2026-03-02T09:00:01|00:09:00|00:18:00|hive.web.x
                 """);
         assertThat(all.faults()).isEmpty();
-        assertThat(all.leftOut()).isEqualTo(Map.of("a step of a job", 2L));
+        assertThat(all.leftOut()).isEqualTo(Map.of("a step of a job", 3L));
         assertThat(all.trace()).extracting(TraceLine::runsS).containsExactly(7 * 86_400 + 4 * 3600.0, 540.0);
     }
 
@@ -180,7 +181,7 @@ class TraceImportTest {
                 job_id,creation_time,start_time,end_time,total_slot_ms,tables
                 a,2026-03-02 09:00,2026-03-02 09:00,2026-03-02 09:10,9000,hive.web.x
                 b,2026-03-02 09:00,2026-03-02 09:10,2026-03-02 09:20,9000,hive.web.x
-                c,2026-03-02 09:00,2026-03-02 09:00,2026-03-02 09:01,,
+                c,2026-03-02 09:00,,,,
                 """);
         assertThat(all.faults()).isEmpty();
         assertThat(all.trace()).extracting(TraceLine::atS).containsExactly(0.0, 0.0);
