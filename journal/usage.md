@@ -15,3 +15,21 @@ rates it falls behind, and a request then catches up, two seconds at a time.
 
 One behavior changed. An event now counts no earlier than the one before it, since blocks need times in order and a new
 leader's clock can be behind the old one's.
+
+## Very many tenants and leases
+
+The blocks held every running query, and a report held every row, all on the leader's heap. With a million leases and 360,000 tenants, `usage`
+gave up after 36 s. With 120,000 long names and heaps of 240 MB, the cell stopped answering.
+
+| option | why not, or why |
+| --- | --- |
+| Serve reports from a follower | Argued only. The memory would be the same, and a follower must be able to lead. |
+| Page the old blocks by key | Argued only. Each page would read every block again. |
+| **Cumulative totals in RocksDB** | Chosen, though it lost above. An account is written only by the blocks that change it, so no block holds every tenant. |
+
+An account keeps the cores that it holds and since when, so nothing is kept for a lease: a release looks its admission up in the history.
+A day's dollars are now the difference of two sums, and so exact to about 15 digits of the larger. The table is in the order of its keys,
+which gives pages with no state at the leader.
+
+We took the command's failure for the heap's doing. After the rewrite it still gave up after 35 s. Its loop waited for a 429, which the client
+never passes on: it retries until its patience ends, and then reports no status. The first report at that size takes 112 s.

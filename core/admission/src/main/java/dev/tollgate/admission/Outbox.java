@@ -24,6 +24,14 @@ public interface Outbox {
         throw new IllegalStateException(what, cause);
     }
 
+    /**
+     * Runs one of the two, on any thread. A short request can ask for a large record, so reading it must not hold up the
+     * leader. Owners take turns, and one that asks too much is refused.
+     */
+    default void lookUp(String owner, Runnable reading, Runnable refusal) {
+        reading.run();
+    }
+
     /** New queries are turned away while the replicas have no room for more leases. */
     default LeaseMemory leaseMemory() {
         return LeaseMemory.UNBOUNDED;

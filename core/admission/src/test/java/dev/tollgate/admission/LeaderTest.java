@@ -289,6 +289,7 @@ class LeaderTest implements Outbox {
         send(new Request.Cancel("q"));
         runFor(10);
         assertThat(result(answers)).isEqualTo(Reasons.CANCELLED);
+        assertThat(history.find("q").query()).as("for the list of refusals").isNotNull();
     }
 
     @Test

@@ -218,7 +218,7 @@ public final class Ledger {
     private Outcome admit(Entry.Admit admit) {
         Query query = admit.query();
         Decision.Admission admission = admit.decision();
-        if (read(query.id()) instanceof Outcome.Found earlier) {
+        if (earlier(query.id()) instanceof Outcome.Found earlier) {
             return earlier;
         }
         Claims claims = Claims.of(
@@ -293,7 +293,7 @@ public final class Ledger {
     }
 
     private Outcome reject(@Nullable Query query, Decision.Rejection rejection) {
-        if (read(rejection.id()) instanceof Outcome.Found earlier) {
+        if (earlier(rejection.id()) instanceof Outcome.Found earlier) {
             return earlier;
         }
         events.write((seq, time) -> new Event.Reject(seq, time, rejection.id(), query, rejection));
@@ -305,8 +305,13 @@ public final class Ledger {
         if (held != null) {
             return found(held, false);
         }
-        Decided decided = history.find(id);
-        return decided == null ? UNKNOWN : found(decided);
+        return requireNonNullElse(history.peek(id), UNKNOWN);
+    }
+
+    /** The record that keeps another decision out, which only a race between the leader's own entries asks for. */
+    private Outcome earlier(String id) {
+        Outcome known = read(id);
+        return known instanceof Outcome.Settled ? found(requireNonNull(history.find(id))) : known;
     }
 
     private Outcome renew(String id) {
@@ -336,11 +341,16 @@ public final class Ledger {
     }
 
     private Outcome cancel(String id) {
-        if (end(id, Lease.State.CANCELLED, null) instanceof Outcome.Found decided) {
-            return decided;
+        Outcome ended = end(id, Lease.State.CANCELLED, null);
+        if (!(ended instanceof Outcome.Unknown)) {
+            return ended;
         }
+        return reject(null, cancellation(id));
+    }
+
+    public static Decision.Rejection cancellation(String id) {
         String message = "The ID was cancelled before it was decided. Submit the query under a new ID.";
-        return reject(null, new Decision.Rejection(id, Reasons.CANCELLED, false, null, List.of(), message));
+        return new Decision.Rejection(id, Reasons.CANCELLED, false, null, List.of(), message);
     }
 
     private Outcome tick(long elapsedMs) {

@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,14 @@ public sealed interface Outcome {
 
     /** The ID has no decision. */
     record Unknown() implements Outcome {}
+
+    /**
+     * The ID was rejected, or its lease had ended, before the entry. Its record never changes, and may be large, so
+     * whoever wants it asks {@link Decisions}.
+     *
+     * @param ending null for a rejection
+     */
+    record Settled(Lease.@Nullable State ending) implements Outcome {}
 
     /**
      * The ID's record, after the entry.

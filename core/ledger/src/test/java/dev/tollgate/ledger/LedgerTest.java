@@ -56,7 +56,16 @@ class LedgerTest {
     }
 
     private QueryRecord record(Entry entry) {
-        return ((Outcome.Found) apply(entry)).record();
+        Outcome outcome = apply(entry);
+        if (outcome instanceof Outcome.Found found) {
+            return found.record();
+        }
+        Decided settled = history.find(
+                entry instanceof Entry.Cancel cancel
+                        ? cancel.id()
+                        : entry instanceof Entry.Renew renew ? renew.id() : ((Entry.Read) entry).id());
+        assertThat(outcome).isEqualTo(new Outcome.Settled(settled.ending()));
+        return settled.record();
     }
 
     private void tick(int times) {
@@ -187,5 +196,34 @@ class LedgerTest {
         assertThat(apply(admit("more", "fra", 2, 30))).isInstanceOf(Outcome.Refused.class);
         tick(5);
         assertThat(events(Event.Release.class)).extracting(Event.Release::id).containsExactly("a", "m", "z");
+    }
+
+    @Test
+    void entriesAboutASettledIdReadNoQuery() {
+        apply(admit("a", "fra", 1, 30));
+        apply(new Entry.Complete("a", null));
+        ledger = new Ledger(ledger.snapshot(), new History() {
+            @Override
+            public void append(Event event) {
+                history.append(event);
+            }
+
+            @Override
+            public Decided find(String id) {
+                throw new AssertionError("the query was read");
+            }
+
+            @Override
+            public Outcome.Settled peek(String id) {
+                return history.peek(id);
+            }
+        });
+        assertThat(List.of(
+                        new Entry.Read("a"),
+                        new Entry.Renew("a"),
+                        new Entry.Complete("a", null),
+                        new Entry.Cancel("a"),
+                        new Entry.Pin("a", 1)))
+                .allSatisfy(entry -> assertThat(apply(entry)).isEqualTo(new Outcome.Settled(Lease.State.COMPLETED)));
     }
 }

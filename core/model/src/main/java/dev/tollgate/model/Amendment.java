@@ -21,6 +21,8 @@ public final class Amendment {
      */
     private static final long VERSIONS_PER_CELL = 1_000_000;
 
+    private static final long MOST_NAME_BYTES = 16 << 20;
+
     private final ClusterConfig base;
     private final Collection<String> fencedCells;
     private final List<Integer> standing;
@@ -75,7 +77,14 @@ public final class Amendment {
 
     /** Returns the base itself if the cell owns all that already. */
     public ClusterConfig assign(String name, Assignment assignment) {
-        takeUp(requireNonNullElse(assignment.topology(), topology));
+        boolean repeat = assignment.create()
+                && cells.stream().anyMatch(cell -> cell.name().equals(name))
+                && !fencedCells.contains(name);
+        if (repeat) {
+            checkOwnsAlready(name, assignment);
+        } else {
+            takeUp(requireNonNullElse(assignment.topology(), topology));
+        }
         int heir = findOrAdd(name, assignment);
         assignment.sites().forEach(site -> giveSite(site, heir));
         placeNewSites();
@@ -90,6 +99,22 @@ public final class Amendment {
                 && resources.equals(base.resources())
                 && moves.equals(base.owners().moves());
         return same ? base : next();
+    }
+
+    /** Adding a cell again must undo nothing that has changed since. */
+    private void checkOwnsAlready(String name, Assignment assignment) {
+        Estate estate = new Estate(base);
+        int cell = estate.cellIndex(name);
+        boolean newSites = assignment.topology() != null
+                && assignment.topology().sites().stream()
+                        .anyMatch(site -> estate.siteIndex(site.name()) == Estate.NONE);
+        if (newSites
+                || !cells.get(cell).sites().containsAll(assignment.sites())
+                || !estate.tenantsOwnedBy(cell).containsAll(assignment.tenants())) {
+            throw new InvalidInputException(
+                    "cell",
+                    "exists already, and does not own all that. Use 'topology apply' for new sites, and 'cell move'.");
+        }
     }
 
     private void takeUp(Topology edited) {
@@ -170,6 +195,9 @@ public final class Amendment {
     private void listNewResources() {
         Set<String> listed = new HashSet<>(resources);
         resourceNames(topology).stream().filter(listed::add).forEach(resources::add);
+        if (resources.size() > base.resources().size()) {
+            checkSize(resources);
+        }
         Set<String> inForce = Set.copyOf(quotas(base.topology()));
         quotas(topology).stream().filter(quota -> !inForce.contains(quota)).forEach(this::keepFromFencedCells);
     }
@@ -268,6 +296,18 @@ public final class Amendment {
         names.addAll(quotas(topology));
         names.addAll(Guarantees.pools(topology).keySet());
         return names;
+    }
+
+    /** Every node is sent the names whole, and holds several copies. */
+    static List<String> checkSize(List<String> resources) {
+        if (Footprint.of(resources) > MOST_NAME_BYTES) {
+            throw new InvalidInputException(
+                    "tenants",
+                    "and the links make " + resources.size()
+                            + " resources, counting those of earlier versions, whose names would take over "
+                            + (MOST_NAME_BYTES >> 20) + " MiB. Use shorter names, or fewer guarantees.");
+        }
+        return resources;
     }
 
     private static List<String> quotas(Topology topology) {

@@ -33,7 +33,8 @@ public record ClusterConfig(
 
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
         topology.checkBlankTenants();
-        return new ClusterConfig(1, topology, cells, Amendment.resourceNames(topology), FeatureLevel.LATEST, null);
+        return new ClusterConfig(
+                1, topology, cells, Amendment.checkSize(Amendment.resourceNames(topology)), FeatureLevel.LATEST, null);
     }
 
     /** The same version at another level, which only a cluster's founder may choose. */

@@ -62,4 +62,9 @@ public final class QueryId {
         }
         return true;
     }
+
+    /** The tenant whose name and a colon begin the ID, or an empty text. */
+    public static String ownerOf(String id) {
+        return id.substring(0, Math.max(0, id.indexOf(':')));
+    }
 }

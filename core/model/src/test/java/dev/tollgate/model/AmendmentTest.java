@@ -135,4 +135,37 @@ class AmendmentTest {
     private static Link link(String a, String b, double rttMs) {
         return new Link(a, b, 10, 0.02, rttMs);
     }
+
+    @Test
+    void addingACellAgainUndoesNothing() {
+        Assignment adding = new Assignment(true, List.of("dxb"), List.of(), WITH_DXB, null);
+        ClusterConfig later =
+                new Amendment(FIRST, List.of()).assign("me", adding).amend(WITH_DXB.withAdmissionUsd(5.0));
+        assertThat(new Amendment(later, List.of()).assign("me", adding)).isEqualTo(later);
+        ClusterConfig moved = new Amendment(later, List.of()).assign("eu", taking(false, List.of("dxb"), List.of()));
+        assertThatThrownBy(() -> new Amendment(moved, List.of()).assign("me", adding))
+                .hasMessageContaining("exists already");
+    }
+
+    @Test
+    void aTopologyWhoseNamesNoNodeCouldHoldIsRefused() {
+        List<TenantLimit> tenants = IntStream.range(0, 1000)
+                .mapToObj(number -> new TenantLimit(number + "x".repeat(1000), 1.0, 1.0, null))
+                .toList();
+        ClusterConfig config = FIRST;
+        for (String round : List.of("a", "b", "c", "d")) {
+            config = config.amend(
+                    new Topology(SITES, LINKS, renamed(tenants, round).subList(0, 950)));
+        }
+        ClusterConfig full = config;
+        assertThatThrownBy(() -> full.amend(new Topology(SITES, LINKS, tenants)))
+                .hasMessageContaining("16 MiB");
+        assertThat(full.amend(FIRST.topology()).topology()).isEqualTo(FIRST.topology());
+    }
+
+    private static List<TenantLimit> renamed(List<TenantLimit> tenants, String prefix) {
+        return tenants.stream()
+                .map(tenant -> new TenantLimit(prefix + tenant.name(), 1.0, 1.0, null))
+                .toList();
+    }
 }

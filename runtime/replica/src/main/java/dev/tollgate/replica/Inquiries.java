@@ -3,16 +3,16 @@ package dev.tollgate.replica;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryList;
 import dev.tollgate.replica.activity.QueryLister;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.store.Threads;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,14 +20,25 @@ import java.util.function.Supplier;
 
 /** Serves operators with what the leader alone does not have: the replicas' states, and what is read from the disk. */
 final class Inquiries implements AutoCloseable {
-    private static final int MOST_OPEN = 16;
     private static final long LOOK_EVERY_MS = 1000;
-    private static final Answer BUSY = new Answer.Overloaded(MOST_OPEN + " lists are being read at this cell.");
+
+    /** The leader lists its waiting queries on its own thread. This leaves it some twenty times as long for others. */
+    private static final int WAITING_QUERIES_PER_MS_OF_REST = 100;
+
+    private static final Request ALL_WAITING = new Request.ListQueries(
+            new QueryFilter(QueryList.State.WAITING, "", null, null, null, null, null), null, 1);
 
     private final Consensus consensus;
     private final LeaderThread leader;
-    private final Semaphore open = new Semaphore(MOST_OPEN);
-    private final ScheduledExecutorService threads = new ScheduledThreadPoolExecutor(2, Threads.named("inquiries"));
+    private final ReadingDesk lists = new ReadingDesk("lists", 16);
+    /** Relays read a query before they serve it, so these do not queue behind lists. */
+    private final ReadingDesk queries = new ReadingDesk("queries", 1024);
+
+    private final SharedRound<Answer> waitingLine = new SharedRound<>(
+            () -> ask(ALL_WAITING),
+            answer -> answer instanceof Answer.Waiting all ? all.queries().size() / WAITING_QUERIES_PER_MS_OF_REST : 0);
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Threads.named("problems"));
 
     Inquiries(Consensus consensus, LeaderThread leader) {
         this.consensus = consensus;
@@ -36,7 +47,7 @@ final class Inquiries implements AutoCloseable {
 
     /** While this replica leads, it has the leader look for problems. */
     void start() {
-        Future<?> unused = threads.scheduleWithFixedDelay(
+        Future<?> unused = timer.scheduleWithFixedDelay(
                 () -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {}),
                 LOOK_EVERY_MS,
                 LOOK_EVERY_MS,
@@ -48,15 +59,20 @@ final class Inquiries implements AutoCloseable {
         if (request instanceof Request.Report) {
             leader.request(request, answer -> reply.accept(withReplicas(answer)));
         } else if (request instanceof Request.ListQueries list && list.filter().state() == QueryList.State.RUNNING) {
-            afterSync(reply, () -> QueryLister.running(consensus.activity(), list));
+            afterSync(lists, reply, () -> QueryLister.running(consensus.activity(), list));
         } else if (request instanceof Request.ListQueries list && list.filter().state() == QueryList.State.REFUSED) {
-            afterSync(reply, () -> QueryLister.refused(consensus.activity(), consensus.history()::events, list));
+            afterSync(lists, reply, () -> QueryLister.refused(consensus.activity(), consensus.history()::events, list));
         } else if (request instanceof Request.ListQueries list) {
-            after(list, reply, Answer.Waiting.class, all -> QueryLister.waiting(all.queries(), Instant.now(), list));
+            after(
+                    waitingLine.ask(),
+                    lists,
+                    reply,
+                    Answer.Waiting.class,
+                    all -> QueryLister.waiting(all.queries(), Instant.now(), leader.originMicros, list));
         } else if (request instanceof Request.ReadActivity read) {
-            afterSync(reply, () -> new Answer.Day(consensus.activity().view(read.from(), read.tenant())));
+            afterSync(lists, reply, () -> new Answer.Day(consensus.activity().view(read.from(), read.tenant())));
         } else if (request instanceof Request.ReadQuery read) {
-            afterSync(reply, () -> {
+            afterSync(queries, reply, () -> {
                 Decided decided = consensus.history().find(read.id());
                 return decided == null || decided.query() == null
                         ? new Answer.Unknown(read.id())
@@ -74,40 +90,35 @@ final class Inquiries implements AutoCloseable {
     }
 
     /** The sync shows that this replica still leads, so that no old list is given as a fresh one. */
-    private void afterSync(Consumer<Answer> reply, Supplier<Answer> reading) {
-        after(new Request.Sync(), reply, Answer.Synced.class, synced -> reading.get());
+    private void afterSync(ReadingDesk desk, Consumer<Answer> reply, Supplier<Answer> reading) {
+        after(ask(new Request.Sync()), desk, reply, Answer.Synced.class, synced -> reading.get());
     }
 
-    private <A extends Answer> void after(
-            Request first, Consumer<Answer> reply, Class<A> success, Function<A, Answer> reading) {
-        if (!open.tryAcquire()) {
-            reply.accept(BUSY);
-            return;
-        }
-        Consumer<Answer> done = answer -> {
-            open.release();
-            reply.accept(answer);
-        };
-        leader.request(first, answer -> {
-            try {
-                threads.execute(() -> done.accept(
-                        success.isInstance(answer) ? read(() -> reading.apply(success.cast(answer))) : answer));
-            } catch (RejectedExecutionException closed) {
-                done.accept(new Answer.Unavailable("The replica is stopping."));
+    private static <A extends Answer> void after(
+            CompletableFuture<Answer> first,
+            ReadingDesk desk,
+            Consumer<Answer> reply,
+            Class<A> success,
+            Function<A, Answer> reading) {
+        var unused = first.thenAccept(answer -> {
+            if (success.isInstance(answer)) {
+                desk.read(() -> reply.accept(reading.apply(success.cast(answer))), reply);
+            } else {
+                reply.accept(answer);
             }
         });
     }
 
-    private static Answer read(Supplier<Answer> reading) {
-        try {
-            return reading.get();
-        } catch (RuntimeException fault) {
-            return new Answer.Unavailable("The history cannot be read: " + fault);
-        }
+    private CompletableFuture<Answer> ask(Request request) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        leader.request(request, answer::complete);
+        return answer;
     }
 
     @Override
     public void close() {
-        threads.shutdown();
+        timer.shutdown();
+        lists.close();
+        queries.close();
     }
 }

@@ -44,6 +44,9 @@ final class LeaderThread implements AutoCloseable {
         Leader found(Applied opening, long nowMicros);
     }
 
+    /** The date at which the leaders' clock began. */
+    final long originMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+
     private final Inbox inbox = new Inbox();
     private final long originNanos = System.nanoTime();
     private final AtomicLong lostEpoch = new AtomicLong(NO_EPOCH);

@@ -3,12 +3,15 @@ package dev.tollgate.replica;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Event;
@@ -55,12 +58,15 @@ public final class Replica implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final AtomicReference<IOException> failure = new AtomicReference<>();
     private final Unrest unrest = new Unrest();
+    private volatile @Nullable LedgerView ledger;
     private final Cell cell;
     private final DataFolder data;
     private final Closeable claim;
     private final Consensus consensus;
     private final LeaderThread leaderThread;
     private final Inquiries inquiries;
+    private final HeapShare heapShare;
+    private final RecordReader records = new RecordReader();
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
     public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
@@ -103,10 +109,11 @@ public final class Replica implements AutoCloseable {
             }
             throw explain("cannot start", fault);
         }
+        heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
                 (opening, now) ->
-                        new Leader(opening, config.name(), consensus.history(), policy, new Wiring(network), now),
+                        new Leader(opening, config.name(), consensus.activity(), policy, new Wiring(network), now),
                 cellsNamedIn(config),
                 this::fail);
         inquiries = new Inquiries(consensus, leaderThread);
@@ -154,6 +161,11 @@ public final class Replica implements AutoCloseable {
         return consensus.obstacle();
     }
 
+    /** The ledger after the last batch that this replica applied while it led, or later. Null before the first. */
+    public @Nullable LedgerView ledger() {
+        return ledger;
+    }
+
     /** Whether a stored file is damaged, and not yet replaced. */
     public boolean isDamaged() {
         return consensus.isDamaged();
@@ -171,6 +183,15 @@ public final class Replica implements AutoCloseable {
         } catch (CompletionException | RejectedExecutionException fault) {
             throw new IllegalStateException("The history is closed.", fault);
         }
+    }
+
+    /** What this replica has applied about an ID. It may read the disk. */
+    public @Nullable Decided find(String id) {
+        return consensus.history().find(id);
+    }
+
+    public HeapShare heapShare() {
+        return heapShare;
     }
 
     /** The last entry that this replica knows to be committed. Every answer so far rests on it, or on earlier ones. */
@@ -231,6 +252,7 @@ public final class Replica implements AutoCloseable {
     public synchronized void close() {
         leaderThread.close();
         inquiries.close();
+        records.close();
         stopped.complete(null);
         try (claim) {
             consensus.close();
@@ -270,6 +292,16 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public void lookUp(String owner, Runnable reading, Runnable refusal) {
+            records.read(owner, reading, refusal);
+        }
+
+        @Override
+        public LeaseMemory leaseMemory() {
+            return heapShare;
+        }
+
+        @Override
         public long stopwatch() {
             return System.nanoTime() / 1000;
         }
@@ -281,6 +313,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public void applied(Applied applied) {
+            ledger = applied.books();
             leaderThread.applied(applied);
         }
 

@@ -11,6 +11,8 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToDoubleFunction;
@@ -49,12 +51,18 @@ final class CellFigures {
     private List<MetricSnapshot> all() {
         int known = Math.min(estate.resourceCount(), report.reserved().length);
         int[] owned = IntStream.of(estate.ownedBy(report.cell()))
-                .filter(index -> index < known && estate.isOpen(index))
+                .filter(index -> index < known && estate.isOpen(index) && !estate.isLifted(index))
                 .toArray();
-        int[] held = IntStream.range(0, known)
-                .filter(estate::isOpen)
-                .filter(index -> estate.resource(index).owner() == report.cell() || report.borrowed()[index] > 0)
-                .toArray();
+        // Queries that began before a move stay on the resource's closed index.
+        Map<String, Long> held = new TreeMap<>();
+        for (int index = 0; index < known; index++) {
+            boolean usable = estate.isOpen(index)
+                    && !estate.isLifted(index)
+                    && (estate.resource(index).owner() == report.cell() || report.borrowed()[index] > 0);
+            if (usable || report.reserved()[index] > 0) {
+                held.merge(estate.resource(estate.successor(index)).name(), report.reserved()[index], Long::sum);
+            }
+        }
         return List.of(
                 ofCell("events", "Events in the cell's history", report.tally().events()),
                 ofCell("live_queries", "Admitted queries whose lease is held", report.live()),
@@ -62,7 +70,11 @@ final class CellFigures {
                 ofResources("capacity", "Healthy millicores or kbit/s", owned, index -> report.capacity()[index]),
                 ofResources("price", "The owner's present price", owned, index -> report.price()[index]),
                 ofResources("reachable", "0 if its probes go unanswered", owned, i -> report.reachable()[i] ? 1 : 0),
-                ofResources("reserved", "What this cell's queries hold", held, index -> report.reserved()[index]),
+                gauge(
+                        "resource_reserved",
+                        "What this cell's queries hold",
+                        held.entrySet().stream()
+                                .map(use -> point((double) use.getValue(), cell.add("resource", use.getKey())))),
                 gauge(
                         "resource_lent",
                         "What the owner counts as out on loan",

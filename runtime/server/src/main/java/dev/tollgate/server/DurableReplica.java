@@ -5,21 +5,24 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
+import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.server.usage.UsageIndex;
+import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The real replica, with its log on disk, as a node uses it. */
 public final class DurableReplica implements LocalReplica {
-    private static final Duration USAGE_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration USAGE_PATIENCE = Duration.ofSeconds(5);
 
     private final Replica replica;
     private final UsageIndex usage;
@@ -35,7 +38,10 @@ public final class DurableReplica implements LocalReplica {
     private DurableReplica(NodeConfig config, Replica replica) {
         this.replica = replica;
         usage = new UsageIndex(
-                Path.of(requireNonNull(config.dataDir()), "usage"), replica::events, UsageIndex.BLOCK_EVENTS);
+                Path.of(requireNonNull(config.dataDir()), "usage"),
+                replica::events,
+                replica::find,
+                UsageIndex.BLOCK_SIZE);
         usage.start(() -> replica.obstacle() == null);
     }
 
@@ -78,8 +84,28 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-    public @Nullable Usage usage(Instant from, Instant to) throws IOException {
-        return usage.sum(from, to, USAGE_PATIENCE);
+    public Usage.@Nullable Page usage(UsageRange range) {
+        return usage.page(range, USAGE_PATIENCE);
+    }
+
+    @Override
+    public Envelope.@Nullable InForce inForce() {
+        LedgerView view = replica.ledger();
+        if (view == null) {
+            return null;
+        }
+        int fences = 0;
+        for (int cell = 0; cell < view.estate().cellCount(); cell++) {
+            fences += view.fenced(cell) ? 1 : 0;
+        }
+        ClusterConfig config = view.estate().charter();
+        return new Envelope.InForce(
+                config.version(), config.featureLevel(), fences, view.custody().settledSites());
+    }
+
+    @Override
+    public HeapShare heapShare() {
+        return replica.heapShare();
     }
 
     @Override

@@ -54,7 +54,7 @@ final class FeatureUpgrade {
                 .toList();
         if (below.isEmpty()) {
             var unused = cluster.askFirstCell(
-                    new Request.RaiseFeatureLevel(FeatureLevel.LATEST), "", Deadline.after(CHECK_EVERY_MS));
+                    new Request.RaiseFeatureLevel(FeatureLevel.LATEST), Deadline.after(CHECK_EVERY_MS));
         } else if (!below.equals(awaited)) {
             LOG.info("Feature level {} waits for these nodes to run this release: {}", FeatureLevel.LATEST, below);
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.replica.HeapShare;
 import dev.tollgate.server.http.Authenticator;
 import dev.tollgate.server.http.HttpFront;
 import dev.tollgate.server.http.Metrics;
@@ -94,6 +95,7 @@ public final class Node implements AutoCloseable {
             stopOnceExpired(tls, loops);
         }
         switchboard.start();
+        stopSteps.push(switchboard::stopReading);
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
         if (replica != null) {
@@ -232,6 +234,11 @@ public final class Node implements AutoCloseable {
             metrics.gauge("disk_free_bytes", "What the replica may still write", data::getUsableSpace);
             metrics.gauge("disk_total_bytes", "The size of the volume that holds its data", data::getTotalSpace);
             metrics.gauge("replica_caught_up", "1 once it may vote", () -> replica.obstacle() == null ? 1 : 0);
+        }
+        HeapShare leases = replica == null ? null : replica.heapShare();
+        if (leases != null) {
+            metrics.gauge("lease_memory_bytes", "The heap that the cell's live leases count for", leases::usedBytes);
+            metrics.gauge("lease_memory_limit_bytes", "Near it, new queries get 429", leases::limitBytes);
         }
         if (tls != null) {
             metrics.gauge(

@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.server.Calls.Reply;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -103,7 +105,8 @@ class ApiTest {
         assertThat(listed("site=iad")).containsExactly("l2@fra");
         assertThat(listed("state=refused")).containsExactly("l4@iad", "l3@fra");
         assertThat(listed("state=refused&reason=no_capacity&site=fra")).containsExactly("l3@fra");
-        assertThat(listed("state=refused&to=2020-01-01")).isEmpty();
+        assertThat(listed("state=refused&to=" + Instant.now().minus(Duration.ofHours(1))))
+                .isEmpty();
         assertThat(listed("state=waiting&reason=no_capacity")).containsExactly("l5@fra");
         assertThat(iad.get("/v1/queries/l4@iad/query").at("/inputs/0/cores")).isEqualTo("700.0");
         assertThat(iad.get("/v1/queries/l5@fra/query").status()).isEqualTo(404);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 
 /** Nodes in this process, on real sockets, at two sites that each have a cell: fra in eu, and iad in us. */
 final class Nodes implements AutoCloseable {
@@ -32,7 +33,21 @@ final class Nodes implements AutoCloseable {
     private static final List<Cell> CELLS =
             List.of(new Cell("eu", List.of("fra"), List.of("fra")), new Cell("us", List.of("iad"), List.of("iad")));
 
+    static final ClusterConfig TWO_CELLS = ClusterConfig.found(TOPOLOGY, CELLS);
+
+    /** With sin in ap. */
+    static final ClusterConfig THREE_CELLS = ClusterConfig.found(
+            new Topology(
+                    Stream.concat(TOPOLOGY.sites().stream(), Stream.of(new Site("sin", "ap", 10, 10)))
+                            .toList(),
+                    List.of(
+                            TOPOLOGY.links().get(0),
+                            new Link("iad", "sin", 10, 0.01, 1),
+                            new Link("fra", "sin", 10, 0.01, 1))),
+            List.of(CELLS.get(0), CELLS.get(1), new Cell("ap", List.of("sin"), List.of("sin"))));
+
     private final Path folder;
+    private final ClusterConfig founding;
     private final Set<String> founded = new HashSet<>();
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final Map<String, String> httpAddresses = new HashMap<>();
@@ -40,7 +55,12 @@ final class Nodes implements AutoCloseable {
     private final Map<String, Node> running = new HashMap<>();
 
     Nodes(Path folder) {
+        this(folder, TWO_CELLS);
+    }
+
+    Nodes(Path folder, ClusterConfig founding) {
         this.folder = folder;
+        this.founding = founding;
     }
 
     Nodes agent(String name, String site) {
@@ -100,7 +120,7 @@ final class Nodes implements AutoCloseable {
                         self.cell(),
                         name,
                         new NodeConfig.Listen(httpAddresses.get(name), self.mesh(), self.raft()),
-                        ClusterConfig.found(TOPOLOGY, CELLS),
+                        founding,
                         peers.values().stream()
                                 .filter(peer -> !peer.equals(self))
                                 .toList(),

@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Event;
 import java.io.ByteArrayInputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +115,32 @@ class OverloadTest {
             leader.held.remove().reply().accept(MEGABYTE);
             return again.join().statuses().contains(400);
         });
+    }
+
+    @Test
+    void manyShortResultsAreBoundedTooAndLeaveRoomForRenewals() throws Exception {
+        Answer shortOne = new Answer.Invalid("id", "x".repeat(3800));
+        leader.answers = request -> request instanceof Request.Get ? shortOne : null;
+        String body = ops(Stream.concat(
+                Stream.of(op("submit", "slow@fra")),
+                IntStream.range(1, 10_000).mapToObj(number -> op("get", number + "@fra"))));
+        var answer = agent.client().sendAsync(batch(agent, body), BodyHandlers.ofString());
+        await(() -> leader.requests.get() >= 10_000
+                && agent.get("/v1/queries/q@fra").status() == 429);
+        assertThat(agent.post("/v1/queries/old@fra/renew", "").status()).isEqualTo(200);
+        leader.held.take().reply().accept(ScriptedReplica.admission("slow@fra"));
+        assertThat(answer.get().body().contains("\"status\":429")).isTrue();
+        await(() -> agent.get("/v1/queries/q@fra").status() == 400);
+    }
+
+    @Test
+    void aPageOfEventsIsFullButNoLargerThanItsLimit() {
+        String text = "x".repeat(100_000);
+        leader.history = IntStream.rangeClosed(1, 100)
+                .<Event>mapToObj(seq -> new Event.Fence(seq, Instant.EPOCH, text))
+                .toList();
+        leader.answers = request -> new Answer.Synced(100, Nodes.TWO_CELLS, List.of());
+        assertThat(agent.get("/v1/events?cell=eu&timeout_s=50").text().length()).isBetween(4_000_000, 4 << 20);
     }
 
     private static HttpRequest batch(Calls calls, String body) {

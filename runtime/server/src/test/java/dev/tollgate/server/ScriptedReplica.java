@@ -8,6 +8,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.NodeConfig;
@@ -39,6 +40,8 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     /** Null leaves a request to the usual script. */
     volatile Function<Request, Answer> answers = request -> null;
 
+    volatile Envelope.InForce inForce;
+    volatile List<Event> history = List.of();
     volatile String leader;
     volatile Switchboard network;
     private volatile String name;
@@ -91,7 +94,12 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
 
     @Override
     public List<Event> events(long after, int limit) {
-        return List.of();
+        return history.stream().skip(after).limit(Math.min(limit, 7)).toList();
+    }
+
+    @Override
+    public Envelope.InForce inForce() {
+        return inForce;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.testing.Programs;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -135,6 +136,29 @@ class WireTest {
         } finally {
             nginx.destroyForcibly().waitFor();
         }
+    }
+
+    @Test
+    void aStreamEndsOverHttp10AndWhatCannotBeParsedGetsDetails() throws Exception {
+        leader.holds = Request.Submit.class::isInstance;
+        String batch = ops(Stream.of(op("submit", "slow@fra"), op("renew", "quick@fra")));
+        try (Socket socket = send(
+                "POST /v1/batch?timeout_s=60 HTTP/1.0\r\nConnection: keep-alive\r\nAccept: application/x-ndjson\r\nContent-Length: "
+                        + batch.length() + "\r\n\r\n" + batch)) {
+            assertThat(socket.getInputStream().read()).isPositive();
+            leader.held.take().reply().accept(ScriptedReplica.admission("slow@fra"));
+            assertThat(socket.getInputStream().readAllBytes()).asString().contains("\"index\":0", "\"index\":1");
+        }
+        try (Socket socket = send("GET /live HTTP/1.1\r\nContent-Length: x\r\n\r\n")) {
+            assertThat(socket.getInputStream().readAllBytes()).asString().contains(" 400 ", "problem+json");
+        }
+    }
+
+    private Socket send(String request) throws IOException {
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(node.url()).getPort());
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return socket;
     }
 
     private int statusOf(String... head) throws Exception {

@@ -34,11 +34,13 @@ public final class Connection<T> {
     private static final long NEVER = Long.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
+    private record Queued<T>(T message, Runnable left) {}
+
     private final Context loop;
     private final String peer;
     private final Class<T> type;
     private final Mesh.Receiver<T> receiver;
-    private final Queue<T> queue = new ConcurrentLinkedQueue<>();
+    private final Queue<Queued<T>> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queued = new AtomicInteger();
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final RecordParser parser = RecordParser.newFixed(HEADER_BYTES, this::read);
@@ -65,11 +67,17 @@ public final class Connection<T> {
 
     /** False if the message was dropped, because the connection is closed or its queue is full. */
     public boolean send(T message) {
+        return send(message, () -> {});
+    }
+
+    /** Runs {@code left} once, when the message is no longer held here, whether it was sent or dropped. */
+    public boolean send(T message, Runnable left) {
         if (closed() || queued.get() >= MAX_QUEUED) {
+            left.run();
             return false;
         }
         queued.incrementAndGet();
-        queue.add(message);
+        queue.add(new Queued<>(message, left));
         if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
             loop.runOnContext(ignored -> flush());
         }
@@ -128,7 +136,7 @@ public final class Connection<T> {
             return;
         }
         closedAtMs = Monotonic.millis();
-        queue.clear();
+        dropQueued();
         if (everHeard) {
             LOG.info("Lost the connection with {}: {}", peer, why);
         }
@@ -149,17 +157,26 @@ public final class Connection<T> {
 
     private void flush() {
         flushDue.set(false);
+        if (closed()) {
+            dropQueued();
+        }
         while (socket != null && !queue.isEmpty() && !socket.writeQueueFull()) {
             write(Binary.encodeRun(this::takeQueued, FULL_FRAME_BYTES));
         }
     }
 
     private @Nullable T takeQueued() {
-        T message = queue.poll();
-        if (message != null) {
-            queued.decrementAndGet();
+        Queued<T> next = queue.poll();
+        if (next == null) {
+            return null;
         }
-        return message;
+        queued.decrementAndGet();
+        next.left.run();
+        return next.message;
+    }
+
+    private void dropQueued() {
+        while (takeQueued() != null) {}
     }
 
     private void write(byte[] body) {

@@ -22,6 +22,7 @@ public final class EventLoops implements AutoCloseable {
     private static final int MOST = 8;
 
     private final Vertx vertx;
+    private final Doorway doorway = new Doorway();
     private final List<Context> loops = new CopyOnWriteArrayList<>();
     private final List<Context> clientLoops = new CopyOnWriteArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
@@ -29,14 +30,17 @@ public final class EventLoops implements AutoCloseable {
     public EventLoops() {
         int count = Math.min(MOST, Runtime.getRuntime().availableProcessors());
         int forNodes = Math.max(1, count / 2);
-        vertx = Vertx.vertx(new VertxOptions()
-                .setEventLoopPoolSize(forNodes + count)
-                .setAddressResolverOptions(HostNames.forVertx())
-                .setWorkerPoolSize(2)
-                .setInternalBlockingPoolSize(2)
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+        vertx = Vertx.builder()
+                .withTransport(VertxInternals.transportOf(doorway))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(forNodes + count)
+                        .setAddressResolverOptions(HostNames.forVertx())
+                        .setWorkerPoolSize(2)
+                        .setInternalBlockingPoolSize(2)
+                        .setFileSystemOptions(new FileSystemOptions()
+                                .setClassPathResolvingEnabled(false)
+                                .setFileCachingEnabled(false)))
+                .build();
         for (int loop = 0; loop < forNodes + count; loop++) {
             List<Context> group = loop < forNodes ? loops : clientLoops;
             vertx.deployVerticle(context -> Future.succeededFuture(group.add(context)))
@@ -60,6 +64,11 @@ public final class EventLoops implements AutoCloseable {
 
     public <S> List<S> listenForClients(Address address, Supplier<Future<S>> server) throws IOException {
         return listen(clientLoops, address, server);
+    }
+
+    /** Call it before listening at the address. */
+    public void limitClients(Address address, ClientConnections connections) {
+        doorway.guard(address.port(), connections);
     }
 
     /** For a server whose state belongs to one loop. */

@@ -23,7 +23,13 @@ public final class Mesh<T> {
         void receive(T message, Connection<T> from);
     }
 
-    private record Line(String address, boolean express) {}
+    private enum Lane {
+        ORDINARY,
+        EXPRESS,
+        BULK
+    }
+
+    private record Line(String address, Lane lane) {}
 
     private static final long CHECK_CALLERS_MS = 1000;
     private static final long REDIAL_MS = 100;
@@ -63,12 +69,17 @@ public final class Mesh<T> {
 
     /** The connection to a {@code host:port}. For a moment after a failure, it is the closed one. */
     public Connection<T> to(String address) {
-        return on(new Line(address, false));
+        return on(new Line(address, Lane.ORDINARY));
     }
 
     /** A second connection, for small messages that must not wait behind what is queued on the first. */
     public Connection<T> expressTo(String address) {
-        return on(new Line(address, true));
+        return on(new Line(address, Lane.EXPRESS));
+    }
+
+    /** A third, for large messages that nothing urgent may wait behind. */
+    public Connection<T> bulkTo(String address) {
+        return on(new Line(address, Lane.BULK));
     }
 
     private Connection<T> on(Line line) {
@@ -93,7 +104,7 @@ public final class Mesh<T> {
     /** Sends to the first address that is known to receive, or to all of them if none is. */
     public void sendToAny(List<String> addresses, T message) {
         for (String address : addresses) {
-            Connection<T> connection = dialled.get(new Line(address, false));
+            Connection<T> connection = dialled.get(new Line(address, Lane.ORDINARY));
             if (connection != null && connection.proven() && connection.send(message)) {
                 return;
             }

@@ -4,10 +4,13 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -104,28 +107,40 @@ public record Tokens(List<Token> tokens) {
         byte[] random = new byte[32];
         new SecureRandom().nextBytes(random);
         String secret = "tollgate_" + Base64.getUrlEncoder().withoutPadding().encodeToString(random);
-        List<Token> tokens = new ArrayList<>(Files.exists(file) ? read(file).tokens : List.of());
-        tokens.add(new Token(name, hash(secret), grants, tenant));
-        new Tokens(tokens).replace(file);
+        change(file, () -> {
+            List<Token> tokens = new ArrayList<>(Files.exists(file) ? read(file).tokens : List.of());
+            tokens.add(new Token(name, hash(secret), grants, tenant));
+            return tokens;
+        });
         return secret;
     }
 
     public static void revoke(Path file, String name) throws IOException {
-        List<Token> tokens = new ArrayList<>(read(file).tokens);
-        if (!tokens.removeIf(token -> token.name().equals(name))) {
-            throw new InvalidInputException(
-                    "name",
-                    "is not in " + file + ". Use one of "
-                            + tokens.stream().map(Token::name).toList() + ".");
-        }
-        new Tokens(tokens).replace(file);
+        change(file, () -> {
+            List<Token> tokens = new ArrayList<>(read(file).tokens);
+            if (!tokens.removeIf(token -> token.name().equals(name))) {
+                throw new InvalidInputException(
+                        "name",
+                        "is not in " + file + ". Use one of "
+                                + tokens.stream().map(Token::name).toList() + ".");
+            }
+            return tokens;
+        });
     }
 
-    /** In one step, so that a failure loses no token. */
-    private void replace(Path file) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        Documents.write(draft, this);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    private interface Edit {
+        List<Token> make() throws IOException;
+    }
+
+    /** One command at a time, or it could bring back what another revoked. And in one step, so that a failure loses no token. */
+    private static synchronized void change(Path file, Edit edit) throws IOException {
+        Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
+        try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock unused = channel.lock()) {
+            Path draft = file.resolveSibling(file.getFileName() + ".new");
+            Documents.write(draft, new Tokens(edit.make()));
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     public static String hash(String secret) {

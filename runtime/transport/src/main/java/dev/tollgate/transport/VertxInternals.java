@@ -1,11 +1,14 @@
 package dev.tollgate.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.impl.transports.TransportInternal;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.impl.ConnectionBase;
+import io.vertx.core.transport.Transport;
 
 /** All that leans on Vert.x beyond its public API. Each names the test that fails if an upgrade changes it. */
 public final class VertxInternals {
@@ -31,16 +34,30 @@ public final class VertxInternals {
      * MeshTest.aDroppedConnectionDoesNotWaitForItsUnsentBytes}.
      */
     static void closeAtOnce(NetSocket socket) {
-        var unused = contextOf(socket).pipeline().firstContext().close();
+        closeAtOnce(contextOf(socket).channel());
     }
 
     /** The same for HTTP. See {@code StalledReadersTest.slotsEndWithTheLease}. */
     public static void closeAtOnce(HttpConnection connection) {
-        var unused = ((ConnectionBase) connection)
-                .channel()
-                .pipeline()
-                .firstContext()
-                .close();
+        closeAtOnce(channelOf(connection));
+    }
+
+    /** It also closes one that has no handlers yet. */
+    static void closeAtOnce(Channel channel) {
+        if (channel.eventLoop().inEventLoop()) {
+            channel.unsafe().close(channel.voidPromise());
+        } else {
+            channel.eventLoop().execute(() -> closeAtOnce(channel));
+        }
+    }
+
+    /** See {@code ClientConnectionsTest}. */
+    static Channel channelOf(HttpConnection connection) {
+        return ((ConnectionBase) connection).channel();
+    }
+
+    static Transport transportOf(Doorway doorway) {
+        return new TransportInternal("nio", true, null, doorway);
     }
 
     /**
@@ -48,7 +65,7 @@ public final class VertxInternals {
      * StalledReadersTest.oneThatSendsRequestsAndTakesNoAnswersIsDropped}.
      */
     public static boolean isBackedUp(HttpConnection connection) {
-        return !((ConnectionBase) connection).channel().isWritable();
+        return !channelOf(connection).isWritable();
     }
 
     private static ChannelHandlerContext contextOf(NetSocket socket) {

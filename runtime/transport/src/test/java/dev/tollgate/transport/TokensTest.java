@@ -9,6 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,5 +53,18 @@ class TokensTest {
                         .hasMessageNotContaining(secret.substring(secret.length() - 8));
             }
         }
+    }
+
+    @Test
+    void changesAtTheSameTimeAreAllKept(@TempDir Path folder) throws Exception {
+        Path file = folder.resolve("tokens.json");
+        ExecutorService commands = Executors.newFixedThreadPool(8);
+        for (var added : commands.invokeAll(IntStream.range(0, 40)
+                .<Callable<String>>mapToObj(number -> () -> Tokens.add(file, "t" + number, Set.of(), null))
+                .toList())) {
+            added.get();
+        }
+        commands.shutdown();
+        assertThat(Tokens.read(file).tokens()).hasSize(40);
     }
 }

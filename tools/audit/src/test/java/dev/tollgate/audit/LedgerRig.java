@@ -2,6 +2,7 @@ package dev.tollgate.audit;
 
 import static dev.tollgate.audit.Fixtures.CELLS;
 import static dev.tollgate.audit.Fixtures.SITES;
+import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
@@ -126,7 +127,12 @@ final class LedgerRig {
     }
 
     private void ask(Op op, String id, @Nullable Query query, Entry entry) {
-        QueryRecord record = apply(home(id), entry) instanceof Outcome.Found found ? found.record() : null;
+        Outcome outcome = apply(home(id), entry);
+        QueryRecord record = outcome instanceof Outcome.Found found
+                ? found.record()
+                : outcome instanceof Outcome.Settled
+                        ? requireNonNull(histories[home(id)].find(id)).record()
+                        : null;
         int status = record == null ? 404 : op == Op.RENEW && !record.held() ? 409 : 200;
         boolean lost = random.nextInt(20) == 0;
         long sentUs = nowMs * 1000 - delayUs();

@@ -62,6 +62,13 @@ final class CellCommand {
                 TopologyView view = await(client.topology());
                 Assignment assignment = assignment(new Estate(view.charter()), create, edited);
                 ClusterConfig next = view.amendment().assign(cell, assignment);
+                if (!next.topology().equals(view.topology())) {
+                    out().lines(TopologyPreview.changes(view, next));
+                } else if (edited != null
+                        && !view.amendment().edit(edited).topology().equals(view.topology())) {
+                    out().line(cell
+                            + " exists already, so the file is not applied again. For that, use 'topology apply'.");
+                }
                 out().lines(preview(view, new Estate(next), cell));
                 if (dryRun) {
                     out().line("Nothing was changed.");

@@ -127,7 +127,7 @@ record Explanation(
     }
 
     private List<String> fills(Map<String, Long> amounts) {
-        TextTable table = new TextTable("RESOURCE", "THIS QUERY>", "CAPACITY>", "FULL NOW>", "");
+        TextTable table = new TextTable("RESOURCE", "THIS QUERY>", "CAPACITY NOW>", "FULL NOW>", "");
         for (ResourceView resource : resources) {
             Long amount = amounts.get(resource.name());
             table.row(

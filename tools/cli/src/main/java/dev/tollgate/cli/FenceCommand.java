@@ -6,6 +6,7 @@ import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ final class FenceCommand extends ClientCommand {
     boolean stoppedForGood;
 
     @Override
-    int execute() throws IOException {
+    int execute() throws IOException, InterruptedException {
         try (TollgateClient client = connect()) {
             CapacityView view = client.blocking().capacity();
             CapacityView.CellView cell = find(view.cells());
@@ -34,6 +35,9 @@ final class FenceCommand extends ClientCommand {
             out().lines(TopologyPreview.strandedQuotas(estate, List.of(name)));
             if (stoppedForGood) {
                 BlockingClient.await(client.request("POST", "/v1/cells/" + name + "/fence", null, JsonNode.class));
+                if (cluster.dir != null && LocalCluster.livesIn(cluster.dir)) {
+                    LocalCluster.open(cluster.dir).noteFenced(name);
+                }
             }
             out().line(
                             stoppedForGood || cell.fenced()

@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import static dev.tollgate.client.BlockingClient.await;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Documents;
@@ -54,7 +55,7 @@ final class TopologyCommand {
     static final class Apply extends ClientCommand {
         private static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
-        record Amended(long version) {}
+        record Amended(long version, @Nullable List<String> lackingCells) {}
 
         @Parameters(paramLabel = "FILE", description = "The whole topology, edited.")
         Path file = Path.of("");
@@ -80,13 +81,14 @@ final class TopologyCommand {
                 ClusterConfig next = view.amendment().edit(edited);
                 if (next.topology().equals(view.topology()) && view.latest()) {
                     out().line("Version " + view.version() + " is this topology already.");
+                    if (!dryRun) {
+                        put(client, edited, view); // An earlier try may have ended before every cell had it.
+                    }
                 } else {
                     requireBase(view.version());
                     out().lines(TopologyPreview.of(view, next, new Occupancy(await(client.capacity()))));
                     if (!dryRun) {
-                        String path = "/v1/topology?base_version=" + view.version();
-                        Amended amended = await(client.request("PUT", path, edited, Amended.class));
-                        out().lines(List.of("", "Version " + amended.version() + " is in force."));
+                        out().lines(List.of("", "Version " + put(client, edited, view) + " is in force."));
                     }
                 }
                 if (dryRun) {
@@ -94,6 +96,15 @@ final class TopologyCommand {
                 }
                 return dryRun || waitS <= 0 || drained(client, new Estate(next)) ? 0 : 1;
             }
+        }
+
+        private long put(TollgateClient client, Topology edited, TopologyView base) {
+            Amended amended =
+                    await(client.request("PUT", "/v1/topology?base_version=" + base.version(), edited, Amended.class));
+            for (String cell : requireNonNullElse(amended.lackingCells(), List.<String>of())) {
+                complain("the cell " + cell + " does not answer. Until it does, it may go by the version before.");
+            }
+            return amended.version();
         }
 
         private void requireBase(long inForce) {

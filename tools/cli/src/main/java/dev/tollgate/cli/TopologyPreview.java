@@ -44,6 +44,11 @@ final class TopologyPreview {
         return lines;
     }
 
+    /** The changed settings alone. */
+    static List<String> changes(TopologyView view, ClusterConfig next) {
+        return new TopologyPreview(view, next).changes().lines();
+    }
+
     /** A fenced cell lends nothing more. */
     static List<String> strandedQuotas(Estate estate, List<String> lostCells) {
         return estate.topology().tenants().stream()
@@ -90,6 +95,7 @@ final class TopologyPreview {
     /** A link's ends are sorted, so that swapping them is no change. */
     private static Map<Setting, String> settings(Topology topology) {
         Map<Setting, String> settings = new LinkedHashMap<>();
+        put(settings, "estate", "admission_usd", topology.admissionUsd());
         for (Site site : topology.sites()) {
             String subject = "site " + site.name();
             settings.put(new Setting(subject, "region"), site.region());

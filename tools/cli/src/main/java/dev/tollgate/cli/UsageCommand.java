@@ -10,7 +10,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
-import dev.tollgate.model.CapacityView.CellView;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +29,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "usage", description = "Reports usage, refusals and the transfer bill by tenant, site and link.")
 final class UsageCommand extends ClientCommand {
+    private static final int PAGE_ROWS = 10_000;
+
     record Document(Instant from, Instant to, List<String> cellsLeftOut, List<UsageRow> rows) {}
 
     @Mixin
@@ -63,23 +64,22 @@ final class UsageCommand extends ClientCommand {
         }
         Instant start = range.start(Instant.EPOCH);
         Instant end = range.end();
-        Usage usage = new Usage(start, end);
+        if (!start.isBefore(end)) {
+            throw new InvalidInputException(
+                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
+        }
+        Usage usage = new Usage();
         try (TollgateClient client = connect()) {
-            CellHistories cells = new CellHistories(client, range.leftOut, err());
-            Map<String, CompletableFuture<Usage.Rows>> asked = new HashMap<>();
-            cells.forEachCell(cell -> asked.put(cell.name(), ask(client, cell, start, end)), cell -> {
-                try {
-                    awaitSums(requireNonNull(asked.get(cell.name())), () -> ask(client, cell, start, end))
-                            .forEach(usage::add);
-                } catch (TollgateException fault) {
-                    if (fault.status() != 404) {
-                        throw fault;
-                    }
-                    // Until every node is upgraded, the cells give only their events.
-                    cells.read(cell, 0, cells.lastSeqBefore(cell, end), usage::add);
-                    usage.endHistory();
-                }
-            });
+            String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
+            boolean paged = await(client.topology()).featureLevel() >= FeatureLevel.TWO;
+            String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups
+                    + (paged ? "&limit=" + PAGE_ROWS : "") + "&cell=";
+            Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
+            new CellHistories(client, range.leftOut, err())
+                    .forEachCell(
+                            cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
+                            cell -> addPages(
+                                    client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
         }
         String text = text(usage, start, end);
         if (file == null) {
@@ -91,23 +91,30 @@ final class UsageCommand extends ClientCommand {
         return 0;
     }
 
-    private CompletableFuture<Usage.Rows> ask(TollgateClient client, CellView cell, Instant start, Instant end) {
-        String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
-        String path = "/v1/usage?cell=" + cell.name() + "&from=" + start + "&to=" + end + "&by=" + groups;
-        return client.request("GET", path, null, Usage.Rows.class);
+    private static CompletableFuture<Usage.Page> ask(TollgateClient client, String path) {
+        return client.request("GET", path, null, Usage.Page.class);
+    }
+
+    private void addPages(TollgateClient client, String path, CompletableFuture<Usage.Page> first, Usage usage) {
+        Usage.Page page = awaitPage(client, path, first);
+        page.rows().forEach(usage::add);
+        while (page.next() != null) {
+            String next = path + "&cursor=" + page.next();
+            page = awaitPage(client, next, ask(client, next));
+            page.rows().forEach(usage::add);
+        }
     }
 
     /** A replica with a new disk, or an older release's, needs a while for a long history. */
-    private List<UsageRow> awaitSums(
-            CompletableFuture<Usage.Rows> first, Supplier<CompletableFuture<Usage.Rows>> again) {
-        for (CompletableFuture<Usage.Rows> sums = first; ; sums = again.get()) {
+    private Usage.Page awaitPage(TollgateClient client, String path, CompletableFuture<Usage.Page> asked) {
+        for (CompletableFuture<Usage.Page> page = asked; ; page = ask(client, path)) {
             try {
-                return await(sums).rows();
+                return await(page);
             } catch (TollgateException fault) {
-                if (fault.status() != 429) {
+                if (!String.valueOf(fault.getMessage()).contains(Usage.STILL_SUMMING)) {
                     throw fault;
                 }
-                err().line(String.valueOf(fault.getMessage()));
+                err().line(Usage.STILL_SUMMING);
             }
         }
     }

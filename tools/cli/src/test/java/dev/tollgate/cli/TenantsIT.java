@@ -168,6 +168,13 @@ class TenantsIT {
         assertThat(tollgate("status", "gone@c").expect(2)).contains("east is fenced");
     }
 
+    @Test
+    @Order(8)
+    void upLeavesTheFencedCellStopped() throws Exception {
+        cluster.start(line -> {});
+        assertThat(cluster.running("east-replica-1")).isFalse();
+    }
+
     /** Sends 20 at once, through both cells. They may wait, so that a slow loan refuses none that fits. */
     private static List<QueryRecord> race(IntFunction<Query> queries, int fitting) {
         List<CompletableFuture<QueryRecord>> sent = IntStream.range(0, 20)

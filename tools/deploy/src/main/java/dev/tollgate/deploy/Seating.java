@@ -41,6 +41,8 @@ final class Seating {
                                 relays)
                         .stream()
                         .filter(member -> !added.fenced(member))
+                        .filter(member ->
+                                member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
                         .toList();
         for (Seat seat : before) {
             // By name, since an agent stays where it is when its site moves to another cell.

@@ -274,6 +274,27 @@ class KitTest {
     }
 
     @Test
+    void aRetiredSitesWorkersGoWithItsHosts() throws Exception {
+        asked = new Founding(null, null, Map.of("all", List.of("a", "a", "b")));
+        List<Site> all =
+                Stream.of("a", "b", "c").map(name -> new Site(name, "r", 1, 8)).toList();
+        Kit.write(
+                out,
+                new Kit.Order(
+                        new Topology(all, List.of()), new Hosts(sites, overLink, false), asked, 3, null, null, null));
+        sites.remove("c");
+        Topology retired =
+                new Topology(List.of(all.get(0), all.get(1), new Site("c", "r", 1, 8, Site.State.RETIRED)), List.of());
+        assertThat(Kit.write(
+                                out,
+                                new Kit.Order(
+                                        retired, new Hosts(sites, overLink, false), asked, null, null, null, null))
+                        .toStop())
+                .extracting(Seat::name)
+                .containsExactly("c-agent-1", "c-worker-1");
+    }
+
+    @Test
     void aKitOfTheFirstReleaseTakesABudget() throws Exception {
         write("a", "b", "c");
         Path state = out.resolve("deployment.json");

@@ -102,7 +102,7 @@ public final class Leader {
         } else if (request instanceof Request.Get get) {
             queries.act(new Entry.Read(get.id()), get.id(), reply);
         } else if (request instanceof Request.Cancel cancel) {
-            queries.act(new Entry.Cancel(cancel.id()), cancel.id(), reply);
+            queries.cancel(cancel.id(), reply);
         } else if (request instanceof Request.Quote quote) {
             queries.quote(quote.query(), reply);
         } else if (request instanceof Request.Amend amend) {

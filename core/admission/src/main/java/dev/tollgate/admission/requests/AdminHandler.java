@@ -72,7 +72,7 @@ public final class AdminHandler {
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
     public void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
-        if (!mayAmend()) {
+        if (peers.isFenced(states.cell())) {
             reply.accept(whyNotAmending());
             return;
         }
@@ -86,6 +86,8 @@ public final class AdminHandler {
         ClusterConfig config = states.estate().charter();
         if (next.equals(config)) {
             sync(reply);
+        } else if (!mayAmend()) {
+            reply.accept(whyNotAmending());
         } else {
             Entry entry = baseVersion == config.version() ? new Entry.Amend(next) : new Entry.Barrier();
             context.proposals()
@@ -140,14 +142,15 @@ public final class AdminHandler {
         }
     }
 
-    /** One cell numbers the versions. Its successor first makes sure that it has the last one, and that no more can come. */
+    /** One cell numbers the versions. Its successor first makes sure that it has the last one, and that no more can come.
+     * A version of its own shows that it has done so. */
     private boolean mayAmend() {
         List<Integer> earlierCells = IntStream.range(0, states.cell()).boxed().toList();
         LedgerView view = states.ledger();
         if (peers.isFenced(states.cell()) || !earlierCells.stream().allMatch(view::fenced)) {
             return false;
         }
-        return earlierCells.isEmpty()
+        return Amendment.authorOf(states.version()) == states.cell()
                 || peers.allSay(gossip -> gossip.fencedCells().containsAll(peers.fencedCells())
                         && gossip.charterVersion() <= states.version());
     }

@@ -2,14 +2,12 @@ package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.attempts.Attempt;
-import dev.tollgate.model.Input;
+import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory of a cell's undecided queries and live leases, and shares it fairly among tenants. */
 public final class MemoryBudget {
@@ -22,8 +20,6 @@ public final class MemoryBudget {
     private static final int ORDINARY_QUERIES = 100_000;
     /** For what queries take beyond that. It is counted apart, so that bulky ones shut no ordinary one out. */
     private static final long EXCESS_BYTES = 64 << 20;
-
-    private static final long OBJECT_BYTES = 48;
 
     private record Pool(FairShare queries, FairShare excessBytes) {
         Pool() {
@@ -48,15 +44,7 @@ public final class MemoryBudget {
 
     /** About how much of a replica's heap the lease takes. */
     public static long leaseBytes(Query query, Placement placement) {
-        Placement.Reserved reserved = placement.reserved();
-        long bytes = LEASE_BYTES + 2 * bytes(query.id()) + bytes(query);
-        for (Placement.Part part : placement.parts()) {
-            bytes += 2 * OBJECT_BYTES
-                    + Long.BYTES
-                            * (long) (part.route().size() + part.resultRoute().size());
-        }
-        return bytes
-                + OBJECT_BYTES * (reserved.millicores().size() + reserved.kbps().size());
+        return LEASE_BYTES + 2 * Footprint.of(query.id()) + Footprint.of(query) + Footprint.of(placement);
     }
 
     /** False if its tenant has had its share. */
@@ -103,30 +91,6 @@ public final class MemoryBudget {
     }
 
     private static long excess(Query query) {
-        return Math.max(0, bytes(query) - ORDINARY_BYTES);
-    }
-
-    private static long bytes(Query query) {
-        long bytes = bytes(query.tenant()) + bytes(query.replaces()) + bytes(query.computeSites());
-        for (Map.Entry<String, String> label : query.labels().entrySet()) {
-            bytes += OBJECT_BYTES + bytes(label.getKey()) + bytes(label.getValue());
-        }
-        for (Input input : query.inputs()) {
-            bytes += OBJECT_BYTES + bytes(input.name()) + bytes(input.group());
-            bytes += bytes(input.sites()) + bytes(input.allowedSites());
-        }
-        return bytes;
-    }
-
-    private static long bytes(@Nullable List<String> names) {
-        long bytes = 0;
-        for (int i = 0; names != null && i < names.size(); i++) {
-            bytes += bytes(names.get(i));
-        }
-        return bytes;
-    }
-
-    private static long bytes(@Nullable String text) {
-        return text == null || text.isEmpty() ? 0 : OBJECT_BYTES + (long) Character.BYTES * text.length();
+        return Math.max(0, Footprint.of(query) - ORDINARY_BYTES);
     }
 }

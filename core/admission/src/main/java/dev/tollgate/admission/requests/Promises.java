@@ -10,6 +10,7 @@ import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Pins;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.LoanRule;
@@ -138,7 +139,12 @@ public final class Promises {
                             waiter.reply,
                             outcome -> outcome instanceof Outcome.Found found
                                     ? answer(waiter, found.record())
-                                    : new Answer.Unknown(id));
+                                    : outcome instanceof Outcome.Settled ended
+                                            ? answer(
+                                                    waiter,
+                                                    new Decided(null, waiter.record.decision(), ended.ending())
+                                                            .record())
+                                            : new Answer.Unknown(id));
         } else {
             waiter.reply.accept(answer(waiter, waiter.record));
         }

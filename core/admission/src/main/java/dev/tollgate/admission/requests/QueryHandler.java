@@ -5,14 +5,17 @@ import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.scheduling.Pipeline;
 import dev.tollgate.admission.scheduling.Takeovers;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Proposals;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import java.util.LinkedHashMap;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients. Every reply that can change comes from applying an entry, so it is durable and linearizable. */
@@ -31,6 +35,9 @@ public final class QueryHandler implements Pipeline.Listener {
 
     private static final Answer OVER_ITS_SHARE =
             new Answer.Overloaded("This tenant's leases and undecided queries have their share of the cell's memory.");
+
+    private static final Answer TOO_MANY_READS =
+            new Answer.Overloaded("The cell is behind with this tenant's reads of earlier decisions.");
 
     private final LeaderContext context;
     private final Decisions decisions;
@@ -61,19 +68,30 @@ public final class QueryHandler implements Pipeline.Listener {
             join(attempt, query, timeoutMs, reply);
             return;
         }
-        Decided known = decisions.find(query.id());
-        if (known == null && attempt == null) {
+        if (attempt == null && decisions.peek(query.id()) == null) {
             start(query, timeoutMs, reply);
-        } else if (known != null && known.settled()) {
-            reply.accept(answer(query, known.query(), known.record()));
+        } else if (attempt == null && context.leases().find(query.id()) == null) {
+            lookUp(query.id(), reply, found -> answer(query, found.query(), found.record()));
         } else {
             ask(new Entry.Read(query.id()), query.id(), reply, found -> answer(query, found.query(), found.record()));
         }
     }
 
-    /** Reads, completes or cancels. */
+    /** Reads or completes. */
     public void act(Entry entry, String id, Consumer<Answer> reply) {
         ask(entry, id, reply, found -> new Answer.Recorded(found.record()));
+    }
+
+    /** A waiter's query goes into its rejection, or no list or report could say whose it was. */
+    public void cancel(String id, Consumer<Answer> reply) {
+        Attempt attempt = undecided.get(id);
+        if (attempt != null && attempt.mayWait()) {
+            context.proposals()
+                    .add(
+                            new Entry.Reject(attempt.query, Ledger.cancellation(id)),
+                            outcome -> decided((Outcome.Found) outcome));
+        }
+        act(new Entry.Cancel(id), id, reply);
     }
 
     public void renew(String id, Consumer<Answer> reply) {
@@ -175,24 +193,65 @@ public final class QueryHandler implements Pipeline.Listener {
         if (context.proposals().hasApplied(caller.nextSeq)) {
             caller.reply.accept(pending);
         } else {
-            context.proposals()
-                    .add(
-                            new Entry.Read(caller.query.id()),
-                            caller.reply,
-                            outcome -> outcome instanceof Outcome.Found found
-                                    ? answer(caller.query, found.query(), found.record())
-                                    : pending);
+            String id = caller.query.id();
+            ask(
+                    new Entry.Read(id),
+                    id,
+                    caller.reply,
+                    found -> answer(caller.query, found.query(), found.record()),
+                    () -> pending);
         }
     }
 
     private void ask(Entry entry, String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
-        context.proposals().add(entry, reply, outcome -> {
-            if (outcome instanceof Outcome.Found found) {
-                decided(found);
-                return answer.apply(found);
+        ask(
+                entry,
+                id,
+                reply,
+                answer,
+                () -> undecided.containsKey(id) ? new Answer.Pending(id) : new Answer.Unknown(id));
+    }
+
+    private void ask(
+            Entry entry,
+            String id,
+            Consumer<Answer> reply,
+            Function<Outcome.Found, Answer> answer,
+            Supplier<Answer> ifUndecided) {
+        context.proposals().add(entry, new Proposals.Listener() {
+            @Override
+            public void applied(Outcome outcome) {
+                if (outcome instanceof Outcome.Found found) {
+                    decided(found);
+                    reply.accept(answer.apply(found));
+                } else if (outcome instanceof Outcome.Settled) {
+                    lookUp(id, reply, answer);
+                } else {
+                    reply.accept(ifUndecided.get());
+                }
             }
-            return undecided.containsKey(id) ? new Answer.Pending(id) : new Answer.Unknown(id);
+
+            @Override
+            public void abandoned() {
+                reply.accept(Answer.RESIGNED);
+            }
         });
+    }
+
+    /** For a settled ID. It may run on another thread, so it touches nothing of the leader's. */
+    private void lookUp(String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
+        context.outbox()
+                .lookUp(
+                        QueryId.ownerOf(id),
+                        () -> {
+                            Decided settled = decisions.find(id); // A replay forgets IDs that have ended.
+                            reply.accept(
+                                    settled == null
+                                            ? new Answer.Unknown(id)
+                                            : answer.apply(
+                                                    new Outcome.Found(settled.query(), settled.record(), false)));
+                        },
+                        () -> reply.accept(TOO_MANY_READS));
     }
 
     @Override

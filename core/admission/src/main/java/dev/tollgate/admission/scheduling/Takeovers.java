@@ -6,7 +6,6 @@ import dev.tollgate.admission.state.LiveLeases;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
-import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Snapshot.HeldLease;
@@ -47,12 +46,12 @@ public final class Takeovers {
         if (id == null) {
             return;
         }
-        Decided old = decisions.find(id);
-        if (old == null && !hasHome(id, estate.homeOf(query.id()), estate)) {
+        if (decisions.peek(id) == null && !hasHome(id, estate.homeOf(query.id()), estate)) {
             throw new InvalidInputException(
                     "replaces", "names an ID with another home. Give the new ID the @SITE of the old one's cell.");
         }
-        if (old != null && old.query() != null && !old.query().tenant().equals(query.tenant())) {
+        String holder = decisions.tenantOfHeld(id);
+        if (holder != null && !holder.equals(query.tenant())) {
             throw new InvalidInputException("replaces", "names another tenant's query. Name one of the same tenant.");
         }
     }

@@ -7,6 +7,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Query;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 
 /** Gathers entries into batches for the log, and hands each outcome to whoever proposed the entry. */
 public final class Proposals {
-    /** Counted in entries plus inputs and parts, to keep a batch's bytes within what the log takes. */
+    /** Counted in entries, inputs, parts and KiB, to keep a batch's bytes within what the log takes. */
     private static final int MAX_BATCH_WEIGHT = 4000;
     /** Entries gather this long for each batch that is under way. The log is dear by the batch, so a slow one gets fewer. */
     private static final long GATHER_TIME = Timeline.MILLISECOND;
@@ -131,10 +132,13 @@ public final class Proposals {
         if (entry instanceof Entry.Admit admit) {
             return weight(admit.query()) + admit.decision().placement().parts().size();
         }
+        if (entry instanceof Entry.Complete complete) {
+            return 1 + (int) (Footprint.of(complete.actual()) >> 10);
+        }
         return entry instanceof Entry.Reject reject ? weight(reject.query()) : 1;
     }
 
     private static int weight(Query query) {
-        return 1 + query.inputs().size() + query.labels().size();
+        return 1 + query.inputs().size() + query.labels().size() + (int) (Footprint.of(query) >> 10);
     }
 }

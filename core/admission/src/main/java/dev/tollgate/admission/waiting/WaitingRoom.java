@@ -217,6 +217,7 @@ public final class WaitingRoom {
         return attempts().stream()
                 .map(attempt -> new WaitingQuery(
                         attempt.query,
+                        attempt.arrivedAt,
                         (double) (time.now() - attempt.arrivedAt) / Timeline.SECOND,
                         attempt.lastSetback,
                         holds.heldFor(attempt)))

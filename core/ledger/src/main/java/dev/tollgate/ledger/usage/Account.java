@@ -1,35 +1,56 @@
 package dev.tollgate.ledger.usage;
 
-import dev.tollgate.model.Actual;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The running sums behind one row. */
-final class Account {
-    record Key(
+/** The totals behind one row, since the history began. A report is the difference of two. Its public fields are stored. */
+public final class Account {
+    /** Which row it is. */
+    public record Key(
             Grouping by, @Nullable String tenant, @Nullable String place) {}
 
-    private final Map<String, Long> reasons = new TreeMap<>();
-    private long admitted;
-    private double coreHours;
-    private double gb;
-    private double usd;
-    private @Nullable Double reportedCoreHours;
-    private @Nullable Double reportedGb;
-    private @Nullable Double measuredGb;
+    /** A figure that only some queries give. */
+    public record Given(long count, double sum) {
+        static final Given NONE = new Given(0, 0);
+
+        Given plus(@Nullable Double more, double unit) {
+            return more == null ? this : new Given(count + 1, sum + more / unit);
+        }
+
+        @Nullable
+        Double since(Given earlier) {
+            return count == earlier.count ? null : sum - earlier.sum;
+        }
+    }
+
+    public long admitted;
+    public Map<String, Long> reasons = Map.of();
+    public double gb;
+    public double usd;
+    public Given reportedCoreHours = Given.NONE;
+    public Given reportedGb = Given.NONE;
+    public Given measuredGb = Given.NONE;
+
+    /** Up to {@link #heldSinceMs}, when {@link #heldMillicores} last changed. */
+    public double coreHours;
+
+    public long heldMillicores;
+    public long heldSinceMs;
 
     void admit() {
         admitted++;
     }
 
     void refuse(String reason) {
+        reasons = reasons instanceof TreeMap ? reasons : new TreeMap<>(reasons);
         reasons.merge(reason, 1L, Long::sum);
     }
 
-    void hold(double moreCoreHours) {
-        coreHours += moreCoreHours;
+    void hold(long moreMillicores, long nowMs) {
+        coreHours += unbookedCoreHours(nowMs);
+        heldMillicores += moreMillicores;
+        heldSinceMs = nowMs;
     }
 
     void transfer(double moreGb, double moreUsd) {
@@ -37,46 +58,39 @@ final class Account {
         usd += moreUsd;
     }
 
-    void measure(double moreGb) {
-        measuredGb = Objects.requireNonNullElse(measuredGb, 0.0) + moreGb;
+    void measure(long bytes) {
+        measuredGb = measuredGb.plus((double) bytes, 1e9);
     }
 
-    void report(Actual actual) {
-        if (actual.coreS() != null) {
-            reportedCoreHours = Objects.requireNonNullElse(reportedCoreHours, 0.0) + actual.coreS() / 3600;
-        }
-        if (actual.gb() != null) {
-            reportedGb = Objects.requireNonNullElse(reportedGb, 0.0) + actual.gb();
-        }
+    void report(@Nullable Double coreS, @Nullable Double gbMoved) {
+        reportedCoreHours = reportedCoreHours.plus(coreS, 3600);
+        reportedGb = reportedGb.plus(gbMoved, 1);
     }
 
-    void add(UsageRow row) {
-        admitted += row.admitted();
-        row.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
-        coreHours += row.coreHours();
-        transfer(row.gb(), row.usd());
-        reportedCoreHours = plus(reportedCoreHours, row.reportedCoreHours());
-        reportedGb = plus(reportedGb, row.reportedGb());
-        measuredGb = plus(measuredGb, row.measuredGb());
-    }
-
-    private static @Nullable Double plus(@Nullable Double sum, @Nullable Double more) {
-        return more == null ? sum : Double.valueOf(Objects.requireNonNullElse(sum, 0.0) + more);
-    }
-
-    UsageRow row(Key key) {
-        return new UsageRow(
+    /** What was added between the account as it was at {@code fromMs}, and this one at {@code toMs}. Null if nothing was. */
+    public @Nullable UsageRow since(Account earlier, Key key, long fromMs, long toMs) {
+        Map<String, Long> refusals = new TreeMap<>(reasons);
+        earlier.reasons.forEach((reason, count) -> refusals.merge(reason, -count, Long::sum));
+        refusals.values().removeIf(count -> count == 0);
+        UsageRow row = new UsageRow(
                 key.by().toString(),
                 key.tenant(),
                 key.place(),
-                admitted,
-                reasons.values().stream().mapToLong(count -> count).sum(),
-                coreHours,
-                gb,
-                usd,
-                reportedCoreHours,
-                reportedGb,
-                new TreeMap<>(reasons),
-                measuredGb);
+                admitted - earlier.admitted,
+                refusals.values().stream().mapToLong(count -> count).sum(),
+                Math.max(
+                        0,
+                        coreHours + unbookedCoreHours(toMs) - (earlier.coreHours + earlier.unbookedCoreHours(fromMs))),
+                gb - earlier.gb,
+                usd - earlier.usd,
+                reportedCoreHours.since(earlier.reportedCoreHours),
+                reportedGb.since(earlier.reportedGb),
+                refusals,
+                measuredGb.since(earlier.measuredGb));
+        return row.isBlank() ? null : row;
+    }
+
+    private double unbookedCoreHours(long nowMs) {
+        return (double) heldMillicores * (nowMs - heldSinceMs) / 3.6e9;
     }
 }

@@ -5,10 +5,12 @@ import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.requests.MemoryBudget;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.History;
+import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ClusterConfig;
@@ -22,11 +24,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +47,14 @@ public final class Activity implements History {
      *
      * @param seq that of its admission, or a lower number if an earlier release admitted it
      * @param pooled whether it counts under {@link ActivityView#OTHER_TENANTS}
+     * @param bytes what its lease takes of the heap, which earlier releases did not store
      */
-    record Running(String id, long seq, long timeMs, String tenant, boolean pooled, long millicores, long kbps) {
+    record Running(
+            String id, long seq, long timeMs, String tenant, boolean pooled, long millicores, long kbps, int bytes) {
+        Running {
+            bytes = bytes == 0 ? MemoryBudget.ORDINARY_BYTES : bytes;
+        }
+
         @Nullable
         Instant time() {
             return timeMs == UNKNOWN_TIME ? null : Instant.ofEpochMilli(timeMs);
@@ -66,10 +74,12 @@ public final class Activity implements History {
             Incidents.Stored incidents) {}
 
     private final History history;
-    private final Map<String, Running> running = new LinkedHashMap<>();
+    private final RunningOrder running = new RunningOrder();
+    private final LeaseBytes leaseBytes = new LeaseBytes();
     private final Map<String, TenantDay> tenants = new HashMap<>();
     private final Incidents incidents;
     private Set<String> listedTenants;
+    private long unlistedTenants;
     private long lastSeq;
     private long sinceMs;
     private long lastBatchMs;
@@ -85,6 +95,7 @@ public final class Activity implements History {
             sinceMs = stored.sinceMs;
             lastBatchMs = stored.lastBatchMs;
             stored.tenants.forEach(day -> tenants.put(day.tenant(), new TenantDay(day)));
+            countUnlisted();
             stored.running.forEach(this::hold);
             incidents = new Incidents(cell, stored.incidents);
         } else {
@@ -108,6 +119,17 @@ public final class Activity implements History {
     }
 
     @Override
+    public Outcome.@Nullable Settled peek(String id) {
+        return history.peek(id);
+    }
+
+    @Override
+    public synchronized @Nullable String tenantOfHeld(String id) {
+        Running query = running.find(id);
+        return query == null ? null : query.tenant;
+    }
+
+    @Override
     public void append(Event event) {
         history.append(event);
         count(event);
@@ -126,6 +148,7 @@ public final class Activity implements History {
         } else if (event instanceof Event.Release release) {
             Running query = running.remove(release.id());
             if (query != null) {
+                leaseBytes.add(query.tenant, -query.bytes);
                 TenantDay day = dayOf(query);
                 day.accrue(nowMs);
                 day.hold(-1, -query.millicores, -query.kbps);
@@ -136,6 +159,7 @@ public final class Activity implements History {
                     .refused(nowMs, reject.decision().reason(), lastSeq);
         } else if (event instanceof Event.Amend amend) {
             listedTenants = listedIn(amend.charter());
+            countUnlisted();
         }
     }
 
@@ -154,9 +178,14 @@ public final class Activity implements History {
         }
         if (lastBatchMs / SLOT_MS != batch.timeMs() / SLOT_MS) {
             tenants.values().removeIf(day -> day.forgetFarFrom(batch.timeMs() / SLOT_MS));
+            countUnlisted();
         }
         lastBatchMs = batch.timeMs();
         heldLeases = !running.isEmpty();
+    }
+
+    public LeaseBytes leaseBytes() {
+        return leaseBytes;
     }
 
     public synchronized Stored stored() {
@@ -164,21 +193,17 @@ public final class Activity implements History {
                 lastSeq,
                 sinceMs,
                 lastBatchMs,
-                List.copyOf(running.values()),
+                running.after(Long.MIN_VALUE).toList(),
                 tenants.values().stream().map(TenantDay::stored).toList(),
                 incidents.stored());
     }
 
     /** This cell's part of the day that begins at {@code from}, for one tenant or for all. */
     public ActivityView view(Instant from, @Nullable String tenant) {
-        List<TenantDay> days = new ArrayList<>();
         List<ActivityView.Incident> known;
         long nowMs;
         long recordedSinceMs;
         synchronized (this) {
-            tenants.values().stream()
-                    .filter(day -> tenant == null || day.tenant.equals(tenant))
-                    .forEach(day -> days.add(day.copy()));
             known = incidents.since(from);
             nowMs = lastBatchMs;
             recordedSinceMs = sinceMs;
@@ -186,7 +211,8 @@ public final class Activity implements History {
         long[] admitted = new long[SLOTS];
         long[] refused = new long[SLOTS];
         List<ActivityView.TenantUse> uses = new ArrayList<>();
-        for (TenantDay day : days) {
+        for (TenantDay live : days(name -> tenant == null || name.equals(tenant))) {
+            TenantDay day = copy(live);
             day.accrue(nowMs);
             uses.add(day.view(from.toEpochMilli() / SLOT_MS, nowMs, admitted, refused));
         }
@@ -194,30 +220,19 @@ public final class Activity implements History {
                 from, SLOT_MS / 1000, Instant.ofEpochMilli(recordedSinceMs), admitted, refused, uses, known, List.of());
     }
 
-    /** The oldest running queries after that seq which may match. */
-    synchronized List<Running> runningAfter(long seq, QueryFilter filter, int most) {
-        List<Running> found = new ArrayList<>();
-        for (Running query : running.values()) {
-            if (query.seq > seq && filter.mayMatch(query.id, query.tenant, query.time())) {
-                found.add(query);
-                if (found.size() == most) {
-                    break;
-                }
-            }
-        }
-        return found;
+    /** Those that were admitted after that seq, the oldest first. */
+    Iterable<Running> runningAfter(long seq) {
+        return () -> running.after(seq).iterator();
     }
 
     /** The stretches of the history that hold all the refusals which may match, the latest first. They may overlap. */
-    synchronized List<Span> refusalSpans(QueryFilter filter) {
+    List<Span> refusalSpans(QueryFilter filter) {
         long firstSlot = filter.from() == null ? Long.MIN_VALUE : filter.from().toEpochMilli() / SLOT_MS;
         long lastSlot = filter.to() == null ? Long.MAX_VALUE : filter.to().toEpochMilli() / SLOT_MS;
         Map<Long, Span> bySlot = new TreeMap<>();
-        for (TenantDay day : tenants.values()) {
-            if (filter.tenant() != null && !day.tenant.equals(filter.tenant()) && !day.tenant.equals(OTHER_TENANTS)) {
-                continue;
-            }
-            for (TenantDay.Slot slot : day.slots()) {
+        for (TenantDay live :
+                days(name -> filter.tenant() == null || name.equals(filter.tenant()) || name.equals(OTHER_TENANTS))) {
+            for (TenantDay.Slot slot : copy(live).slots()) {
                 if (slot.number < firstSlot || slot.number > lastSlot) {
                     continue;
                 }
@@ -237,12 +252,21 @@ public final class Activity implements History {
                 .toList();
     }
 
+    private synchronized List<TenantDay> days(Predicate<String> wanted) {
+        return tenants.values().stream().filter(day -> wanted.test(day.tenant)).toList();
+    }
+
+    /** One tenant at a time, so that the lock is never held for long. */
+    private synchronized TenantDay copy(TenantDay day) {
+        return day.copy();
+    }
+
     /** The record begins with the first time that the log tells. */
     private void moveTo(long nowMs) {
         if (sinceMs == UNKNOWN_TIME) {
             sinceMs = nowMs;
             tenants.replaceAll((tenant, day) -> new TenantDay(new TenantDay.Stored(tenant, nowMs, List.of())));
-            running.values().forEach(query -> dayOf(query).hold(1, query.millicores, query.kbps));
+            running.after(Long.MIN_VALUE).forEach(query -> dayOf(query).hold(1, query.millicores, query.kbps));
         }
     }
 
@@ -255,16 +279,18 @@ public final class Activity implements History {
                 query.tenant(),
                 !hasRoomFor(query.tenant()),
                 sum(reserved.millicores()),
-                sum(reserved.kbps()));
+                sum(reserved.kbps()),
+                (int) MemoryBudget.leaseBytes(query, admission.placement()));
     }
 
     private void hold(Running query) {
-        running.put(query.id, query);
+        running.add(query);
+        leaseBytes.add(query.tenant, query.bytes);
         dayOf(query).hold(1, query.millicores, query.kbps);
     }
 
     private boolean hasRoomFor(String tenant) {
-        return tenants.size() < MOST_TENANTS || tenants.containsKey(tenant) || listedTenants.contains(tenant);
+        return unlistedTenants < MOST_TENANTS || tenants.containsKey(tenant) || listedTenants.contains(tenant);
     }
 
     private TenantDay dayOf(Running query) {
@@ -272,7 +298,18 @@ public final class Activity implements History {
     }
 
     private TenantDay day(String tenant) {
-        return tenants.computeIfAbsent(tenant, name -> new TenantDay(new TenantDay.Stored(name, 0, List.of())));
+        return tenants.computeIfAbsent(tenant, name -> {
+            unlistedTenants += isUnlisted(name) ? 1 : 0;
+            return new TenantDay(new TenantDay.Stored(name, 0, List.of()));
+        });
+    }
+
+    private void countUnlisted() {
+        unlistedTenants = tenants.keySet().stream().filter(this::isUnlisted).count();
+    }
+
+    private boolean isUnlisted(String tenant) {
+        return !listedTenants.contains(tenant) && !tenant.equals(OTHER_TENANTS);
     }
 
     private static Set<String> listedIn(ClusterConfig config) {

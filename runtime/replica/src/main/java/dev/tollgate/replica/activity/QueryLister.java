@@ -9,9 +9,7 @@ import dev.tollgate.model.Footprint;
 import dev.tollgate.model.QueryList;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
 
 /** Makes one page of a cell's queries. It reads the disk, but only so much for one page. */
 public final class QueryLister {
@@ -28,12 +26,14 @@ public final class QueryLister {
 
     /** The oldest first. A position is the seq of the admission. */
     public static Answer.Listed running(Activity activity, Request.ListQueries request) {
-        int most = request.filter().site() == null ? request.limit() + 1 : MOST_LOOKUPS;
         long position = request.after() == null ? Long.MIN_VALUE : request.after();
-        List<Activity.Running> candidates = activity.runningAfter(position, request.filter(), most);
         List<Answer.Listed.Item> items = new ArrayList<>();
-        for (Activity.Running candidate : candidates) {
-            if (items.size() == request.limit()) {
+        int lookups = 0;
+        for (Activity.Running candidate : activity.runningAfter(position)) {
+            if (!request.filter().mayMatch(candidate.id(), candidate.tenant(), candidate.time())) {
+                continue;
+            }
+            if (items.size() == request.limit() || lookups++ == MOST_LOOKUPS) {
                 return new Answer.Listed(items, position);
             }
             position = candidate.seq();
@@ -45,25 +45,29 @@ public final class QueryLister {
                         position, QueryList.Row.of(decided.query(), decided.decision(), candidate.time())));
             }
         }
-        return new Answer.Listed(items, candidates.size() == most ? position : null);
+        return new Answer.Listed(items, null);
     }
 
-    /** The oldest first. A position is a place in the line, so pages may overlap or skip as the line moves. */
-    public static Answer.Listed waiting(List<WaitingQuery> line, Instant now, Request.ListQueries request) {
-        Function<WaitingQuery, Instant> since = waiting -> now.minusMillis(Math.round(1000 * waiting.waitedS()));
-        List<WaitingQuery> matches = line.stream()
-                .filter(waiting ->
-                        request.filter().matches(waiting.query(), waiting.lastRefusal(), since.apply(waiting)))
-                .sorted(Comparator.comparingDouble(WaitingQuery::waitedS).reversed())
-                .toList();
+    /**
+     * The oldest first, as the line is. A position is the date of a query's arrival in microseconds, so it keeps its
+     * meaning as the line moves, and at a later leader. {@code originMicros} is the date at which the leader's clock began.
+     */
+    public static Answer.Listed waiting(
+            List<WaitingQuery> line, Instant now, long originMicros, Request.ListQueries request) {
         List<Answer.Listed.Item> items = new ArrayList<>();
-        long position = request.after() == null ? 0 : Math.max(0, request.after());
-        while (position < matches.size() && items.size() < request.limit()) {
-            WaitingQuery waiting = matches.get((int) position++);
-            items.add(new Answer.Listed.Item(
-                    position, QueryList.Row.of(waiting.query(), waiting.lastRefusal(), since.apply(waiting))));
+        for (WaitingQuery waiting : line) {
+            long position = originMicros + waiting.arrivedAt();
+            Instant since = now.minusMillis(Math.round(1000 * waiting.waitedS()));
+            if ((request.after() == null || position > request.after())
+                    && request.filter().matches(waiting.query(), waiting.lastRefusal(), since)) {
+                if (items.size() == request.limit()) {
+                    return new Answer.Listed(items, items.get(items.size() - 1).position());
+                }
+                items.add(new Answer.Listed.Item(
+                        position, QueryList.Row.of(waiting.query(), waiting.lastRefusal(), since)));
+            }
         }
-        return new Answer.Listed(items, position < matches.size() ? position : null);
+        return new Answer.Listed(items, null);
     }
 
     /** The latest first. A position is the seq of the rejection. */

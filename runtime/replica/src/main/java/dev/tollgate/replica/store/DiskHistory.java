@@ -2,6 +2,7 @@ package dev.tollgate.replica.store;
 
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
+import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Footprint;
@@ -132,6 +133,17 @@ public final class DiskHistory implements History, AutoCloseable {
             decided = use(open -> Optional.ofNullable(open.find(id))).orElse(null);
         }
         return decided == null || ending == null ? decided : new Decided(decided.query(), decided.decision(), ending);
+    }
+
+    @Override
+    public Outcome.@Nullable Settled peek(String id) {
+        Lease.State ending = unwrittenEndings.get(id);
+        if (ending != null || unwrittenDecisions.containsKey(id)) {
+            return new Outcome.Settled(ending);
+        }
+        return absences.contains(id)
+                ? null
+                : use(open -> Optional.ofNullable(open.peek(id))).orElse(null);
     }
 
     /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */

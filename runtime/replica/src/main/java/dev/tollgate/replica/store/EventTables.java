@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import java.io.IOException;
@@ -179,18 +180,30 @@ final class EventTables implements AutoCloseable {
 
     @Nullable
     Decided find(String id) throws RocksDBException {
-        byte[] key = key(id);
-        byte[] found = mayHave(id) ? db.get(index, key) : null;
+        byte[] found = indexed(id);
         if (found == null) {
             return null;
         }
         Event event = Binary.decode(db.get(events, found, 0, Long.BYTES), Event.class);
         if (event instanceof Event.Admit admit) {
-            Lease.State ending = found.length > Long.BYTES ? CAUSES.get(found[Long.BYTES]) : null;
-            return new Decided(admit.query(), admit.decision(), ending);
+            return new Decided(admit.query(), admit.decision(), endingIn(found));
         }
         Event.Reject reject = (Event.Reject) event;
         return new Decided(reject.query(), reject.decision(), null);
+    }
+
+    /** By the index alone. */
+    Outcome.@Nullable Settled peek(String id) throws RocksDBException {
+        byte[] found = indexed(id);
+        return found == null ? null : new Outcome.Settled(endingIn(found));
+    }
+
+    private byte @Nullable [] indexed(String id) throws RocksDBException {
+        return mayHave(id) ? db.get(index, key(id)) : null;
+    }
+
+    private static Lease.@Nullable State endingIn(byte[] indexed) {
+        return indexed.length > Long.BYTES ? CAUSES.get(indexed[Long.BYTES]) : null;
     }
 
     /** Large events end the page early, so only an empty one marks the end. */

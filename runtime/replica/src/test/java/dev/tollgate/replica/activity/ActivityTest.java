@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
@@ -15,12 +16,15 @@ import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.ActivityView.Incident;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryList.State;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
 import dev.tollgate.replica.Samples;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -243,5 +248,50 @@ class ActivityTest {
             position = page.next();
         } while (position != null);
         return Collections.unmodifiableList(ids);
+    }
+
+    @Test
+    void theLeasesBytesOutlastACheckpointAndEndWithThem() {
+        admit("small", "a");
+        apply(new Entry.Admit(
+                Samples.query("large").withTenant("b").withLabels(Map.of("text", "x".repeat(1000))),
+                Samples.admission("large")));
+        long total = activity.leaseBytes().total();
+        for (boolean withStoredCopy : List.of(true, false)) {
+            restart(withStoredCopy);
+            assertThat(activity.leaseBytes().total()).isEqualTo(total);
+            assertThat(activity.leaseBytes().of("b"))
+                    .isGreaterThan(activity.leaseBytes().of("a") + 2000);
+        }
+        apply(new Entry.Complete("small", null));
+        apply(new Entry.Cancel("large"));
+        assertThat(activity.leaseBytes().total()).isZero();
+    }
+
+    @Test
+    void listedTenantsTakeNoPlaceOfAnUnlistedOne() {
+        ClusterConfig config = ledger.snapshot().charter();
+        List<TenantLimit> listed = IntStream.range(0, Activity.MOST_TENANTS)
+                .mapToObj(number -> new TenantLimit("listed" + number, null, null, 5.0))
+                .toList();
+        apply(new Entry.Amend(config.amend(
+                new Topology(config.topology().sites(), config.topology().links(), listed))));
+        listed.forEach(tenant -> refuse("of-" + tenant.name(), tenant.name(), "congested"));
+        restart(true);
+        refuse("last", "newcomer", "congested");
+        assertThat(view().tenants()).extracting(ActivityView.TenantUse::tenant).contains("newcomer");
+    }
+
+    @Test
+    void pagesOfTheLineSkipNobodyAsItMoves() {
+        List<WaitingQuery> line = IntStream.range(0, 5)
+                .mapToObj(place -> new WaitingQuery(Samples.query("q" + place), place, 9 - place, null, Map.of()))
+                .toList();
+        QueryFilter all = new QueryFilter(State.WAITING, "", null, null, null, null, null);
+        Answer.Listed first = QueryLister.waiting(line, Instant.EPOCH, 100, new Request.ListQueries(all, null, 2));
+        Answer.Listed second = QueryLister.waiting(
+                line.subList(2, 5), Instant.EPOCH, 100, new Request.ListQueries(all, first.next(), 3));
+        assertThat(second.items()).extracting(item -> item.row().id()).containsExactly("q2", "q3", "q4");
+        assertThat(second.next()).isNull();
     }
 }

@@ -51,12 +51,14 @@ class DiskHistoryTest {
                     String id = "q" + random.nextInt(400);
                     history.expect("q" + random.nextInt(400));
                     assertThat(history.find(id)).isEqualTo(expected.find(id));
+                    assertThat(history.peek(id)).isEqualTo(expected.peek(id));
                     next(id, expected, random)
                             .ifPresent(event -> List.of(history, expected).forEach(h -> h.append(event)));
                     if (random.nextInt(5) == 0) {
                         history.endBatch();
                     }
                     assertThat(history.find(id)).isEqualTo(expected.find(id));
+                    assertThat(history.peek(id)).isEqualTo(expected.peek(id));
                 }
                 history.endBatch();
                 assertThat(history.events(7, 5)).isEqualTo(expected.events().subList(7, 12));

@@ -2,14 +2,15 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.formats.Json;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryList;
 import dev.tollgate.model.Require;
+import dev.tollgate.replica.SharedRound;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import java.time.Instant;
@@ -23,13 +24,19 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What is happening and what happened: lists of queries, and the last day. */
 final class ActivityEndpoints {
     /** A cell that has not answered by then, and a second more, is left out and named. */
     private static final long CELL_TIMEOUT_MS = 2000;
 
+    /** The day of a thousand tenants takes megabytes, and is then made only a few times a second. */
+    private static final int DAY_BYTES_PER_MS_OF_REST = 10_000;
+
     private final ClusterRouter cluster;
+    private final SharedRound<byte[]> dayWithTenants = sharedDay(true);
+    private final SharedRound<byte[]> dayWithoutTenants = sharedDay(false);
 
     ActivityEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
@@ -59,54 +66,86 @@ final class ActivityEndpoints {
             throw new InvalidInputException(
                     "reason", "goes with the states 'waiting' and 'refused'. Give one of them.");
         }
+        if (filter.state() == QueryList.State.REFUSED) {
+            checkKept("from", filter.from());
+            checkKept("to", filter.to());
+        }
         int limit = (int) Math.min(exchange.count("limit", Limits.DEFAULT_PAGE_QUERIES), Limits.PAGE_QUERIES);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0. Give 1 or more.");
         }
-        ListPage page = new ListPage(exchange.text("cursor"), cluster.estate().cellCount());
-        boolean latestFirst = filter.state() == QueryList.State.REFUSED;
-        respondOnceUpgraded(
-                exchange,
-                () -> siteChecked(filter)
-                        .thenCompose(known -> askCells(
-                                page::hasMore,
-                                cell -> new Request.ListQueries(filter, page.position(cell), limit),
-                                Answer.Listed.class,
-                                (pages, missing) -> page.merge(pages, latestFirst, limit, missing))));
+        Supplier<CompletableFuture<byte[]>> listing = () -> {
+            ListPage page =
+                    new ListPage(exchange.text("cursor"), cluster.estate().cellCount());
+            return askCells(
+                    forCells(exchange),
+                    page::hasMore,
+                    cell -> new Request.ListQueries(filter, page.position(cell), limit),
+                    Answer.Listed.class,
+                    (pages, missing) -> page.merge(pages, filter.state() == QueryList.State.REFUSED, limit, missing));
+        };
+        exchange.respondWith(siteChecked(filter).thenCompose(known -> cluster.withEveryCell(listing)), Response::json);
+    }
+
+    /** An empty list would say that nothing was refused then. */
+    private static void checkKept(String field, @Nullable Instant time) {
+        Instant first = Instant.ofEpochMilli(
+                (System.currentTimeMillis() / ActivityView.SLOT_MS - ActivityView.SLOTS) * ActivityView.SLOT_MS);
+        if (time != null && time.isBefore(first)) {
+            throw new InvalidInputException(
+                    field,
+                    "is before " + first
+                            + ", and only the last day's refusals are listed. For earlier ones, read the history.");
+        }
     }
 
     private void query(HttpExchange exchange) {
         String id = QueryId.check(exchange.variable());
         exchange.caller().checkOwns(id);
         Deadline deadline = exchange.deadline();
-        respondOnceUpgraded(exchange, () -> {
-            CompletableFuture<Answer> answer = new CompletableFuture<>();
-            cluster.askHome(id, new Request.ReadQuery(id), deadline, answer::complete);
-            return answer.thenApply(found -> found instanceof Answer.Asked asked
-                    ? Response.ok(asked.query())
-                    : found instanceof Answer.Unknown
-                            ? Response.problem(404, "id", "has no decided query. It may still be waiting.")
-                            : Response.of(found));
-        });
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        cluster.askHome(id, new Request.ReadQuery(id), deadline, answer::complete);
+        exchange.respondWith(
+                answer,
+                found -> found instanceof Answer.Asked asked
+                        ? Response.ok(asked.query())
+                        : found instanceof Answer.Unknown
+                                ? Response.problem(404, "id", "has no decided query. It may still be waiting.")
+                                : Response.of(found));
     }
 
     private void activity(HttpExchange exchange) {
         Caller caller = exchange.caller();
         String tenant = caller.visibleTenant(exchange.text("tenant"));
+        SharedRound<byte[]> shared = caller.seesQueries() ? dayWithTenants : dayWithoutTenants;
+        exchange.respondWith(
+                tenant == null ? shared.ask() : day(tenant, caller.seesQueries(), forCells(exchange)), Response::json);
+    }
+
+    private static Deadline forCells(HttpExchange exchange) {
+        return Deadline.after(Math.min(CELL_TIMEOUT_MS, exchange.deadline().remainingMs()));
+    }
+
+    private SharedRound<byte[]> sharedDay(boolean withTenants) {
+        return new SharedRound<>(
+                () -> day(null, withTenants, Deadline.after(CELL_TIMEOUT_MS)),
+                day -> day.length / DAY_BYTES_PER_MS_OF_REST);
+    }
+
+    private CompletableFuture<byte[]> day(@Nullable String tenant, boolean withTenants, Deadline deadline) {
         long present = System.currentTimeMillis() / ActivityView.SLOT_MS;
         Instant from = Instant.ofEpochMilli((present - ActivityView.SLOTS + 1) * ActivityView.SLOT_MS);
-        respondOnceUpgraded(
-                exchange,
-                () -> askCells(
-                        cell -> true,
-                        cell -> new Request.ReadActivity(from, tenant),
-                        Answer.Day.class,
-                        (days, missing) -> MergedDays.of(
-                                cluster.estate(),
-                                from,
-                                days.values().stream().map(Answer.Day::view).toList(),
-                                name -> caller.seesQueries() && (tenant == null || tenant.equals(name)),
-                                missing)));
+        return cluster.withEveryCell(() -> askCells(
+                deadline,
+                cell -> true,
+                cell -> new Request.ReadActivity(from, tenant),
+                Answer.Day.class,
+                (days, missing) -> MergedDays.of(
+                        cluster.estate(),
+                        from,
+                        days.values().stream().map(Answer.Day::view).toList(),
+                        name -> withTenants && (tenant == null || tenant.equals(name)),
+                        missing)));
     }
 
     private static QueryList.State state(HttpExchange exchange) {
@@ -125,43 +164,25 @@ final class ActivityEndpoints {
         if (site == null || cluster.estate().siteIndex(site) != Estate.NONE) {
             return CompletableFuture.completedFuture(site);
         }
-        return cluster.latestCharter().thenRun(() -> {
+        return cluster.latestCharter().thenAccept(latest -> {
             if (cluster.estate().siteIndex(site) == Estate.NONE) {
+                if (!(latest instanceof Answer.Synced)) {
+                    throw HttpRefusal.unchecked("site");
+                }
                 throw Require.unknownSite(
                         "site", site, cluster.estate().topology().sites());
             }
         });
     }
 
-    /** A leader of the first release could not even read these requests. */
-    private void respondOnceUpgraded(HttpExchange exchange, Supplier<CompletableFuture<Response>> work) {
-        if (cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            exchange.respondWith(work.get(), response -> response);
-            return;
-        }
-        exchange.respondWith(
-                cluster.syncNearest().thenCompose(synced -> {
-                    if (cluster.estate().hasLevel(FeatureLevel.ONE)) {
-                        return work.get();
-                    }
-                    throw new HttpRefusal(
-                            503,
-                            "",
-                            synced instanceof Answer.Synced
-                                    ? "This needs every replica and agent to run this release. Finish the upgrade."
-                                    : "The cell of this site does not answer. Ask again shortly.");
-                }),
-                response -> response);
-    }
-
     /** Asks those of the cells that are not fenced, and joins their answers with the names of the cells that gave none. */
-    private <A extends Answer> CompletableFuture<Response> askCells(
+    private <A extends Answer> CompletableFuture<byte[]> askCells(
+            Deadline deadline,
             IntPredicate wanted,
             IntFunction<Request> request,
             Class<A> kind,
             BiFunction<Map<Integer, A>, List<String>, Object> join) {
         Estate estate = cluster.estate();
-        Deadline deadline = Deadline.after(CELL_TIMEOUT_MS);
         Map<Integer, CompletableFuture<Answer>> asked = new TreeMap<>();
         for (int cell = 0; cell < estate.cellCount(); cell++) {
             if (wanted.test(cell)
@@ -176,11 +197,13 @@ final class ActivityEndpoints {
                     asked.forEach((cell, answer) -> {
                         if (kind.isInstance(answer.join())) {
                             answers.put(cell, kind.cast(answer.join()));
+                        } else if (answer.join() instanceof Answer.Overloaded busy) {
+                            throw new HttpRefusal(429, "", busy.why() + " Send the request again shortly.");
                         } else {
                             missing.add(estate.cells().get(cell).name());
                         }
                     });
-                    return Response.ok(join.apply(answers, missing));
+                    return Json.bytes(join.apply(answers, missing));
                 });
     }
 }

@@ -83,9 +83,11 @@ public final class Authenticator {
             String name = grant.name().toLowerCase(Locale.ROOT);
             throw new HttpRefusal(403, "Authorization", "lacks the grant '" + name + "'. Use a token that has it.");
         }
+        String tenant = Objects.requireNonNullElse(token.tenant(), "");
         return new Caller(
-                Objects.requireNonNullElse(token.tenant(), ""),
+                tenant,
                 true,
-                token.grants().contains(Tokens.Grant.EVENTS));
+                token.grants().contains(Tokens.Grant.EVENTS),
+                Tokens.isTenantName(tenant) ? tenant : "token " + token.name());
     }
 }

@@ -30,6 +30,7 @@ final class BatchRequest {
         if (entries.size() > Limits.BATCH_OPS) {
             throw new HttpRefusal(413, "ops", "has more than " + Limits.BATCH_OPS + " entries. Split the batch.");
         }
+        exchange.visit().countWithBody((long) Limits.REFUSAL_BYTES * entries.size());
         results = new BatchResults(exchange.visit(), entries.size());
     }
 
@@ -46,7 +47,7 @@ final class BatchRequest {
                     before.next = step;
                 }
             } catch (InvalidInputException | HttpRefusal fault) {
-                results.add(index, HttpFront.failure(fault));
+                results.add(index, HttpFront.failure(fault), false);
             }
         }
         entries.clear();
@@ -66,7 +67,7 @@ final class BatchRequest {
     }
 
     private void finish(Step step, Response response) {
-        results.add(step.index, response);
+        results.add(step.index, response, step.op.isAboutLease());
         Step next = step.next;
         if (next != null) {
             exchange.visit().loop().runOnContext(ignored -> {

@@ -1,8 +1,10 @@
 package dev.tollgate.server.http;
 
-import dev.tollgate.admission.Answer;
 import dev.tollgate.formats.Json;
 import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,15 +15,14 @@ final class BatchResults {
     record Result(
             @Nullable Integer index, int status, @Nullable Integer retryAfterS, Object body) {}
 
-    private record Finished(int index, Response response) {}
+    private record Finished(int index, Unsent.Waiting answer) {}
 
     private static final String LINES = "application/x-ndjson";
-    private static final Response NO_ROOM =
-            Response.of(new Answer.Overloaded("This node has no room for more long results now. The op may have run."));
 
     private final RequestContext context;
     private final boolean streamed;
-    private final byte[][] results;
+    private final List<byte[]> results = new ArrayList<>();
+    private final List<Runnable> room = new ArrayList<>();
     private final Queue<Finished> finished = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private int missing;
@@ -30,13 +31,13 @@ final class BatchResults {
     BatchResults(RequestContext context, int count) {
         this.context = context;
         streamed = context.accepts(LINES);
-        results = new byte[streamed ? 0 : count][];
+        results.addAll(Collections.nCopies(streamed ? 0 : count, new byte[0]));
         missing = count;
     }
 
     /** From any thread. */
-    void add(int index, Response response) {
-        finished.add(new Finished(index, response));
+    void add(int index, Response response, boolean aboutLease) {
+        finished.add(new Finished(index, context.unsent().arrived(response, aboutLease)));
         flushSoon();
     }
 
@@ -51,25 +52,29 @@ final class BatchResults {
         if (sent) {
             return;
         }
-        Buffer lines = Buffer.buffer();
         for (Finished op = finished.poll(); op != null; op = finished.poll()) {
-            byte[] result = encode(op.index, op.response);
-            // A short op may ask for a long record, so the size of a batch does not bound that of its answer.
-            if (result.length > Limits.ORDINARY_RESULT_BYTES && !context.takeRoom(result.length)) {
-                result = encode(op.index, NO_ROOM);
+            byte[] result = encode(op.index, op.answer.response());
+            Runnable giveBack = context.unsent().encoded(op.answer, result.length);
+            if (giveBack == null) {
+                result = encode(op.index, Unsent.NO_ROOM);
+            } else {
+                room.add(giveBack);
             }
             if (streamed) {
-                lines.appendBytes(result).appendByte((byte) '\n');
+                results.add(result);
             } else {
-                results[op.index] = result;
+                results.set(op.index, result);
             }
             missing--;
         }
         sent = missing == 0;
-        if (streamed) {
-            context.stream(LINES, lines, sent);
-        } else if (sent) {
-            context.stream(HttpFront.JSON, inOrder(), true);
+        if (sent || (streamed && !results.isEmpty())) {
+            List<Runnable> held = List.copyOf(room);
+            Buffer piece =
+                    streamed ? joined("", "\n", results.isEmpty() ? "" : "\n") : joined("{\"results\":[", ",", "]}");
+            room.clear();
+            results.clear();
+            context.stream(streamed ? LINES : HttpFront.JSON, piece, sent, () -> held.forEach(Runnable::run));
         }
     }
 
@@ -78,11 +83,14 @@ final class BatchResults {
                 new Result(streamed ? index : null, response.status(), response.retryAfterS(), response.body()));
     }
 
-    private Buffer inOrder() {
-        Buffer all = Buffer.buffer("{\"results\":[");
-        for (int index = 0; index < results.length; index++) {
-            all.appendString(index == 0 ? "" : ",").appendBytes(results[index]);
+    private Buffer joined(String start, String separator, String end) {
+        int bytes = start.length()
+                + end.length()
+                + results.stream().mapToInt(result -> result.length + 1).sum();
+        Buffer all = Buffer.buffer(bytes).appendString(start);
+        for (int index = 0; index < results.size(); index++) {
+            all.appendString(index == 0 ? "" : separator).appendBytes(results.get(index));
         }
-        return all.appendString("]}");
+        return all.appendString(end);
     }
 }

@@ -1,6 +1,9 @@
 package dev.tollgate.server.http;
 
+import static dev.tollgate.model.QueryId.ownerOf;
+
 import dev.tollgate.model.Query;
+import dev.tollgate.transport.ClientConnections;
 import dev.tollgate.transport.Tokens;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idsHaveOwners whether the cluster requires tokens. Which tokens exist never changes what a request means.
  * @param readsHistory whether it has the grant {@code events}, which shows every tenant's queries
+ * @param share whose part of a node's connections and memory it uses: its tenant's, or else its token's own
  */
-record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
-    static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, false, true);
+record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory, String share) {
+    static final Caller ANYONE = new Caller(Tokens.EVERY_TENANT, false, true, ClientConnections.NOBODY);
 
     void checkOwns(String id) {
         checkOwns("id", id);
@@ -87,9 +91,5 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory) {
 
     private boolean actsForAll() {
         return tenant.equals(Tokens.EVERY_TENANT);
-    }
-
-    static String ownerOf(String id) {
-        return id.substring(0, Math.max(0, id.indexOf(':')));
     }
 }

@@ -3,7 +3,9 @@ package dev.tollgate.server.http;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.InvalidInputException;
@@ -12,15 +14,17 @@ import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Giving sites and quotas to a cell, and finding one that can decide a new ID. */
 final class CellEndpoints {
     private final ClusterRouter cluster;
+    private final Spread spread;
 
     CellEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
+        spread = new Spread(cluster);
     }
 
     List<Endpoint> endpoints() {
@@ -38,21 +42,29 @@ final class CellEndpoints {
     private void home(HttpExchange exchange) {
         String name = Objects.requireNonNullElse(exchange.text("site"), cluster.site());
         Deadline deadline = exchange.deadline();
-        exchange.respondWith(cluster.syncNearest().thenCompose(synced -> home(name, deadline)), response -> response);
+        exchange.respondWith(
+                cluster.syncNearest()
+                        .thenCompose(synced -> cluster.estate().siteIndex(name) == Estate.NONE
+                                ? cluster.latestCharter()
+                                : CompletableFuture.completedFuture(synced))
+                        .thenCompose(latest -> home(name, latest, deadline)),
+                response -> response);
     }
 
-    private CompletableFuture<Response> home(String name, Deadline deadline) {
+    private CompletableFuture<Response> home(String name, Answer latest, Deadline deadline) {
         int site = cluster.estate().siteIndex(name);
         if (site == Estate.NONE) {
-            throw new InvalidInputException("site", "names no site. GET /v1/topology lists them.");
+            throw latest instanceof Answer.Synced
+                    ? new InvalidInputException("site", "names no site. GET /v1/topology lists them.")
+                    : HttpRefusal.unchecked("site");
         }
         return cluster.livingHome(site, deadline).thenApply(cell -> {
             Estate estate = cluster.estate();
             if (cell == Estate.NONE) {
                 return Response.problem(503, "", "No cell answers. Ask again shortly.");
             }
-            return Response.ok(
-                    new Home(estate.suffix(site, cell), estate.cells().get(cell).name()));
+            String suffix = cluster.isSettled(site, cell) ? estate.suffix(site, cell) : "@" + name + ":" + cell;
+            return Response.ok(new Home(suffix, estate.cells().get(cell).name()));
         });
     }
 
@@ -63,46 +75,47 @@ final class CellEndpoints {
                 CompletableFuture.supplyAsync(
                                 () -> Documents.parse(exchange.body(), Assignment.class), EstateEndpoints.PARSER)
                         .thenCombine(cluster.refresh(), (assignment, synced) -> assignment)
-                        .thenCompose(assignment -> assign(exchange.variable(), assignment, base, deadline)),
+                        .thenComposeAsync(
+                                assignment -> assign(exchange.variable(), assignment, base, deadline),
+                                EstateEndpoints.PARSER),
                 response -> response);
     }
 
     private CompletableFuture<Response> assign(String cell, Assignment assignment, long base, Deadline deadline) {
-        long version = base >= 0 ? base : cluster.estate().charter().version();
+
+        ClusterConfig config = cluster.estate().charter();
+        long version = base >= 0 ? base : config.version();
+        // A new cell starts only after this, and may not have by the time of a repeat.
+        boolean givesToExisting = cluster.estate().cellIndex(cell) != Estate.NONE
+                && !new Amendment(config, cluster.fencedCells())
+                        .assign(cell, assignment)
+                        .equals(config);
+        Set<String> excused = givesToExisting ? Set.of() : Set.of(cell);
         // What moves takes no work until every cell knows of that, so nothing is begun while one is silent.
-        return cluster.lacking(cluster.estate().charter().version(), cell)
-                .thenCompose(silent -> !silent.isEmpty()
-                        ? CompletableFuture.completedFuture(Response.problem(
+        return spread.silentOnceOthersHave(config.version(), excused, deadline)
+                .thenCompose(silent -> {
+                    if (!silent.isEmpty()) {
+                        throw new HttpRefusal(
                                 503,
                                 "",
                                 "Every cell must answer, or be fenced. These do not: " + String.join(", ", silent)
-                                        + "."))
-                        : cluster.askFirstCell(new Request.Assign(cell, assignment, version), "", deadline)
-                                .thenCompose(answer -> answer instanceof Answer.Synced synced
-                                        ? onceSpread(synced, cell, deadline)
-                                        : CompletableFuture.completedFuture(Response.of(answer))));
+                                        + ".");
+                    }
+                    return cluster.askFirstCell(new Request.Assign(cell, assignment, version), deadline);
+                })
+                .thenCompose(answer -> answer instanceof Answer.Synced synced
+                        ? onceSpread(synced, excused, deadline)
+                        : CompletableFuture.completedFuture(Response.of(answer)));
     }
 
     /** A new cell is founded on this answer, so it is given only once no loss of cells can undo the version. */
-    private CompletableFuture<Response> onceSpread(Answer.Synced synced, String cell, Deadline deadline) {
+    private CompletableFuture<Response> onceSpread(Answer.Synced synced, Set<String> excused, Deadline deadline) {
         long version = synced.charter().version();
-        return cluster.lacking(version, cell).thenCompose(lacking -> {
-            if (lacking.isEmpty()) {
-                return CompletableFuture.completedFuture(
-                        Response.ok(TopologyView.of(synced.charter(), true, synced.fencedCells())));
+        return spread.silentOnceOthersHave(version, excused, deadline).thenApply(silent -> {
+            if (!silent.isEmpty()) {
+                throw Spread.lacking(version, silent);
             }
-            if (deadline.remainingMs() < ClusterRouter.VIEW_TIMEOUT_MS + ClusterRouter.ASK_AGAIN_MS) {
-                return CompletableFuture.completedFuture(
-                        Response.problem(
-                                503,
-                                "",
-                                "Version " + version + " is made, but " + String.join(", ", lacking)
-                                        + " has not taken it up. Send the request again once that cell answers, or is fenced."));
-            }
-            return CompletableFuture.runAsync(
-                            () -> {},
-                            CompletableFuture.delayedExecutor(ClusterRouter.ASK_AGAIN_MS, TimeUnit.MILLISECONDS))
-                    .thenCompose(later -> onceSpread(synced, cell, deadline));
+            return Response.ok(TopologyView.of(synced.charter(), true, synced.fencedCells()));
         });
     }
 }

@@ -17,11 +17,13 @@ import dev.tollgate.model.TopologyView;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.usage.UsageRange;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -45,7 +47,7 @@ final class EstateEndpoints {
                 new Endpoint("GET", "/v1/events", Authenticator.Access.EVENTS, 0, this::events)
                         .taking("cell", "after", "limit"),
                 new Endpoint("GET", "/v1/usage", Authenticator.Access.EVENTS, 0, this::usage)
-                        .taking("cell", "from", "to", "by"),
+                        .taking("cell", "from", "to", "by", "limit", "cursor"),
                 new Endpoint("GET", "/v1/topology", Authenticator.Access.ANY_TOKEN, 0, this::topology),
                 new Endpoint("PUT", "/v1/topology", Authenticator.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
                         .taking("base_version"),
@@ -58,22 +60,7 @@ final class EstateEndpoints {
     }
 
     private void events(HttpExchange exchange) {
-        withCell(exchange, exchange.text("cell"), () -> readEvents(exchange));
-    }
 
-    /** A name that this node has not heard of may be a new cell's. */
-    private void withCell(HttpExchange exchange, @Nullable String name, Runnable serve) {
-        if (name == null || cluster.estate().cellIndex(name) != Estate.NONE) {
-            serve.run();
-        } else {
-            var unused = cluster.refresh().thenRun(serve).exceptionally(fault -> {
-                exchange.respond(HttpFront.failure(fault.getCause() == null ? fault : fault.getCause()));
-                return null;
-            });
-        }
-    }
-
-    private void readEvents(HttpExchange exchange) {
         long limit = exchange.count("limit", Limits.DEFAULT_PAGE_EVENTS);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0, which would look like the end. Give 1 or more.");
@@ -82,10 +69,7 @@ final class EstateEndpoints {
     }
 
     private void usage(HttpExchange exchange) {
-        if (!cluster.estate().hasLevel(FeatureLevel.ONE)) {
-            throw new HttpRefusal(
-                    404, "", "This path is served once every node is upgraded. Sum up /v1/events until then.");
-        }
+
         Instant from = time(exchange, "from", Instant.EPOCH);
         Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
         if (!from.isBefore(to)) {
@@ -96,8 +80,30 @@ final class EstateEndpoints {
                 .map(Grouping::named)
                 .distinct()
                 .toList();
-        var range = new Envelope.EventRange(0, 0, new Envelope.UsageRange(from, to, by));
-        withCell(exchange, exchange.text("cell"), () -> read(exchange, range));
+        int limit = (int) Math.min(exchange.count("limit", Limits.PAGE_USAGE_ROWS), Limits.PAGE_USAGE_ROWS);
+        if (limit == 0) {
+            throw new InvalidInputException("limit", "is 0. Give 1 or more.");
+        }
+        String cursor = exchange.text("cursor");
+        // A leader of the last release would answer a cursor with the whole report again.
+        boolean paged = cursor != null
+                || (exchange.text("limit") != null && cluster.estate().hasLevel(FeatureLevel.TWO));
+        var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
+        read(exchange, range);
+    }
+
+    /** A name that this node has not heard of may be a new cell's. */
+    private CompletableFuture<Integer> cell(@Nullable String name) {
+        if (name == null || cluster.estate().cellIndex(name) != Estate.NONE) {
+            return CompletableFuture.completedFuture(
+                    name == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(name));
+        }
+        return cluster.refresh().thenApply(latest -> {
+            if (cluster.estate().cellIndex(name) == Estate.NONE && !(latest instanceof Answer.Synced)) {
+                throw HttpRefusal.unchecked("cell");
+            }
+            return cellIndex(name);
+        });
     }
 
     private static Instant time(HttpExchange exchange, String name, Instant ifAbsent) {
@@ -110,16 +116,14 @@ final class EstateEndpoints {
     }
 
     private void read(HttpExchange exchange, Envelope.EventRange range) {
-        String named = exchange.text("cell");
-        int cell = named == null && cluster.estate().cellCount() == 1 ? 0 : cellIndex(named);
-        cluster.readEvents(
-                cell,
-                range,
-                exchange.deadline(),
-                reply -> exchange.respond(
-                        reply.page() == null
-                                ? Response.of(reply.answer())
-                                : Response.ok(new Response.Raw(HttpFront.JSON, reply.page()))));
+        Deadline deadline = exchange.deadline();
+        exchange.respondWith(
+                cell(exchange.text("cell")).thenCompose(cell -> {
+                    CompletableFuture<Envelope.Reply> read = new CompletableFuture<>();
+                    cluster.readEvents(cell, range, deadline, read::complete);
+                    return read;
+                }),
+                reply -> reply.page() == null ? Response.of(reply.answer()) : Response.json(reply.page()));
     }
 
     private void topology(HttpExchange exchange) {
@@ -135,7 +139,7 @@ final class EstateEndpoints {
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
                 CompletableFuture.supplyAsync(() -> Documents.parse(exchange.body(), Topology.class), PARSER)
-                        .thenCompose(edited -> cluster.askFirstCell(new Request.Sync(), "", deadline)
+                        .thenCompose(edited -> cluster.askFirstCell(new Request.Sync(), deadline)
                                 .thenComposeAsync(before -> amend(before, edited, base, deadline), PARSER)),
                 response -> response);
     }
@@ -147,7 +151,7 @@ final class EstateEndpoints {
         }
         ClusterConfig config = synced.charter();
         if (new Amendment(config, synced.fencedCells()).edit(edited).topology().equals(config.topology())) {
-            return CompletableFuture.completedFuture(Response.of(synced));
+            return onceSpread(synced, deadline);
         }
         if (base >= 0 && base != config.version()) {
             throw new HttpRefusal(
@@ -155,15 +159,25 @@ final class EstateEndpoints {
                     "base_version",
                     "is " + base + ", but version " + config.version() + " is in force. Read it, and edit that.");
         }
-        return cluster.askFirstCell(new Request.Amend(edited, config.version()), "", deadline)
+        return cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline)
                 .thenCompose(answer -> answer instanceof Answer.Invalid
                         ? explain(answer, config.version(), edited, deadline)
-                        : CompletableFuture.completedFuture(Response.of(answer)));
+                        : answer instanceof Answer.Synced made
+                                ? onceSpread(made, deadline)
+                                : CompletableFuture.completedFuture(Response.of(answer)));
+    }
+
+    /** A cell that is down must not keep the operator from draining its sites, so it is named and not waited for. */
+    private CompletableFuture<Response> onceSpread(Answer.Synced synced, Deadline deadline) {
+        long version = synced.charter().version();
+        return new Spread(cluster)
+                .silentOnceOthersHave(version, Set.of(cluster.amendingCell()), deadline)
+                .thenApply(silent -> Response.ok(new Response.Amended(version, synced.fencedCells(), silent)));
     }
 
     /** The version may have moved on through a rival edit, or through this very one, sent twice across an election. */
     private CompletableFuture<Response> explain(Answer refusal, long base, Topology edited, Deadline deadline) {
-        return cluster.askFirstCell(new Request.Sync(), "", deadline)
+        return cluster.askFirstCell(new Request.Sync(), deadline)
                 .thenCompose(now ->
                         now instanceof Answer.Synced synced && synced.charter().version() == base
                                 ? CompletableFuture.completedFuture(Response.of(refusal))
@@ -172,12 +186,11 @@ final class EstateEndpoints {
 
     private void fence(HttpExchange exchange) {
         exchange.checkNoBody();
-        withCell(exchange, exchange.variable(), () -> {
-            String name =
-                    cluster.estate().cells().get(cellIndex(exchange.variable())).name();
-            exchange.respondWith(
-                    cluster.askFirstCell(new Request.Fence(name), name, exchange.deadline()), Response::of);
-        });
+        String name = exchange.variable();
+        Deadline deadline = exchange.deadline();
+        exchange.respondWith(
+                cell(name).thenCompose(known -> cluster.askAnyCell(new Request.Fence(name), name, deadline)),
+                Response::of);
     }
 
     private int cellIndex(@Nullable String name) {

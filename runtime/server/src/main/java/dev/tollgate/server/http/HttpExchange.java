@@ -1,5 +1,6 @@
 package dev.tollgate.server.http;
 
+import dev.tollgate.admission.Answer;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.Deadline;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +12,7 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +26,17 @@ record HttpExchange(
         Caller caller, String variable, Map<String, List<String>> parameters, byte[] body, RequestContext visit) {
     private static final Pattern NO_BODY = Pattern.compile("\\s*+(\\{\\s*+}\\s*+)?");
 
+    private static final Response TOO_LATE = Response.of(new Answer.Unavailable("A cell did not answer in time."));
+
     /** Once, from any thread. */
     void respond(Response response) {
         visit.respond(response);
     }
 
+    /** Whatever the work is waiting for, the caller hears within its time. */
     <T> void respondWith(CompletableFuture<T> result, Function<T, Response> form) {
         var unused = result.thenApply(form)
+                .completeOnTimeout(TOO_LATE, deadline().lastMomentInMs(), TimeUnit.MILLISECONDS)
                 .exceptionally(fault -> HttpFront.failure(fault.getCause() == null ? fault : fault.getCause()))
                 .thenAccept(this::respond);
     }
@@ -61,6 +67,10 @@ record HttpExchange(
     @Nullable
     Instant time(String name) {
         String text = text(name);
+        if (text != null && !text.matches("[0-9]{4}-.*")) {
+            throw new InvalidInputException(
+                    name, "does not begin with a year of four digits. Give a day such as 2026-03-01.");
+        }
         try {
             return text == null
                     ? null

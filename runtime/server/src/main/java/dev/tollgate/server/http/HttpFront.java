@@ -4,20 +4,20 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.transport.Address;
+import dev.tollgate.transport.ClientConnections;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +32,8 @@ public final class HttpFront {
     private final Authenticator gate;
     private final Metrics metrics;
     private final List<Endpoint> endpoints = new ArrayList<>();
-    private final AtomicInteger connections = new AtomicInteger();
-    private final Semaphore smallBodyRoom = new Semaphore(Limits.OPEN_BODY_BYTES);
-    private final Semaphore largeBodyRoom = new Semaphore(Limits.OPEN_BODY_BYTES);
-    private final Semaphore resultRoom = new Semaphore(Limits.OPEN_RESULT_BYTES);
+    private final ClientConnections connections = new ClientConnections();
+    private final Room.Kinds rooms = new Room.Kinds();
     private List<HttpServer> servers = List.of();
 
     public HttpFront(
@@ -51,7 +49,7 @@ public final class HttpFront {
         endpoints.addAll(new EstateEndpoints(cluster).endpoints());
         endpoints.addAll(new CellEndpoints(cluster).endpoints());
         endpoints.addAll(new NodeEndpoints(config, cluster, replica, metrics).endpoints());
-        metrics.gauge("http_connections", "Open connections from clients", connections::get);
+        metrics.gauge("http_connections", "Open connections from clients", connections::count);
     }
 
     public void listen(EventLoops loops, Address address, @Nullable Tls tls) throws IOException {
@@ -63,12 +61,13 @@ public final class HttpFront {
         if (tls != null) {
             tls.secureForClients(options);
         }
+        loops.limitClients(address, connections);
         servers = loops.listenForClients(
                 address,
                 () -> loops.vertx()
                         .createHttpServer(options)
-                        .connectionHandler(this::count)
                         .exceptionHandler(fault -> LOG.debug("A client's connection failed", fault))
+                        .invalidRequestHandler(this::refuse)
                         .requestHandler(this::handle)
                         .listen(address.socketAddress()));
     }
@@ -95,20 +94,27 @@ public final class HttpFront {
         return Response.problem(500, "", "The node failed. Its log has the cause. The outcome is unknown.");
     }
 
-    private void count(HttpConnection connection) {
-        connection.closeHandler(ignored -> connections.decrementAndGet());
-        if (connections.incrementAndGet() > Limits.CONNECTIONS) {
-            connection.close();
-        }
-    }
-
     private void handle(HttpServerRequest request) {
-        RequestContext context = new RequestContext(request, metrics, resultRoom);
+        RequestContext context = new RequestContext(request, metrics, rooms);
         try {
             route(request, context);
         } catch (RuntimeException fault) {
             context.respond(failure(fault));
         }
+    }
+
+    private void refuse(HttpServerRequest request) {
+        Throwable cause = request.decoderResult().cause();
+        new RequestContext(request, metrics, rooms)
+                .refuseAndClose(
+                        cause instanceof TooLongHttpLineException
+                                ? Response.problem(414, "", "The URL is too long. Keep it under 4 KiB.")
+                                : cause instanceof TooLongHttpHeaderException
+                                        ? Response.problem(431, "", "The headers are too long. Keep them under 8 KiB.")
+                                        : Response.problem(
+                                                400,
+                                                "",
+                                                "The request is not valid HTTP/1.1. Check its first line and its headers."));
     }
 
     private void route(HttpServerRequest request, RequestContext context) {
@@ -122,11 +128,11 @@ public final class HttpFront {
             if (variable != null && endpoint.method().equals(method)) {
                 context.label(endpoint.path());
                 Caller caller = gate.admit(request, target, endpoint.access());
+                connections.usedBy(request.connection(), caller.share());
+                context.countFor(caller.share());
                 endpoint.check(target.parameters());
                 context.readBody(
                         endpoint.maxBodyBytes(),
-                        smallBodyRoom,
-                        largeBodyRoom,
                         body -> endpoint.handler()
                                 .accept(new HttpExchange(caller, variable, target.parameters(), body, context)));
                 return;

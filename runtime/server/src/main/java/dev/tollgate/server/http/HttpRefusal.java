@@ -14,4 +14,10 @@ final class HttpRefusal extends RuntimeException {
     Response response() {
         return response;
     }
+
+    /** For a name that this node has not heard of, which may be new. */
+    static HttpRefusal unchecked(String field) {
+        return new HttpRefusal(
+                503, field, "is not known to this node, and the latest topology cannot be read. Ask again shortly.");
+    }
 }

@@ -7,13 +7,15 @@ final class Limits {
     static final int BATCH_OPS = 10_000;
     static final int PAGE_EVENTS = 10_000;
     static final int DEFAULT_PAGE_EVENTS = 1000;
+    static final int PAGE_USAGE_ROWS = 10_000;
     static final int PAGE_QUERIES = 1000;
     static final int DEFAULT_PAGE_QUERIES = 100;
-    static final int CONNECTIONS = 20_000;
+
     static final int DEFAULT_TIMEOUT_S = 10;
     static final int LONGEST_TIMEOUT_S = 300;
     static final int IDLE_CONNECTION_S = 2 * LONGEST_TIMEOUT_S;
     static final long BODY_ARRIVAL_MS = 30_000;
+    static final long ANSWER_DEPARTURE_MS = 60_000;
 
     /** Of each kind in {@link OpenRequests}, for a tenant that is alone. */
     static final int OPEN_OPS = 50_000;
@@ -25,10 +27,14 @@ final class Limits {
     static final int OPEN_BODY_BYTES = (int)
             Math.max(LARGE_BODY_BYTES, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
 
-    /** Longer results of batches share a room of their own, until they are sent. */
-    static final int ORDINARY_RESULT_BYTES = 4 << 10;
+    /** About the size of a 429. Each op of a batch counts this much beside the body, and no shorter answer is refused. */
+    static final int REFUSAL_BYTES = 256;
 
-    static final int OPEN_RESULT_BYTES = 32 << 20;
+    /** Answers up to this size do not compete with longer ones for memory. */
+    static final int SHORT_ANSWER_BYTES = 4 << 10;
+
+    /** Of each kind of answer in {@link Room.Kinds}. */
+    static final int UNSENT_BYTES = 32 << 20;
 
     private Limits() {}
 }

@@ -34,6 +34,10 @@ record Op(
         id = query == null ? QueryId.check(id) : query.id();
     }
 
+    boolean isAboutLease() {
+        return op != Exchange.Op.SUBMIT && op != Exchange.Op.GET;
+    }
+
     /** Throws a {@link HttpRefusal} if the ID is not the caller's. */
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);

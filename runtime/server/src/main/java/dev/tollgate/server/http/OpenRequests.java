@@ -4,6 +4,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.admission.requests.FairShare;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class OpenRequests {
         } else if (request instanceof Request.Quote quote) {
             slot = new Slot(prompt, quote.query().tenant());
         } else {
-            slot = new Slot(request instanceof Request.Get ? prompt : leases, Caller.ownerOf(id));
+            slot = new Slot(request instanceof Request.Get ? prompt : leases, QueryId.ownerOf(id));
         }
         return slot.pool.tryTake(slot.tenant, 1) ? slot : null;
     }

@@ -147,11 +147,12 @@ final class QueryEndpoints {
             dev.tollgate.model.Exchange.Op kind,
             @Nullable Query query,
             @Nullable Actual actual) {
+        Op op = new Op(kind, exchange.variable(), query, actual);
         run(
-                new Op(kind, exchange.variable(), query, actual),
+                op,
                 exchange.caller(),
                 exchange.deadline(),
-                exchange::respond);
+                response -> exchange.visit().respond(response, op.isAboutLease()));
     }
 
     private static Query query(byte[] body, String idIfAbsent) {

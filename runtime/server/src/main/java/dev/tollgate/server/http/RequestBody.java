@@ -1,34 +1,45 @@
 package dev.tollgate.server.http;
 
 import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.Semaphore;
 
 /** A request body. It takes room as bytes arrive, so that a client that only announces a large body holds none. */
 final class RequestBody {
     private final int maxBytes;
-    private final Semaphore smallRoom;
-    private final Semaphore largeRoom;
-    private Buffer bytes;
-    private int held;
+    private final Room.Kinds rooms;
+    private final String caller;
+    private Buffer bytes = Buffer.buffer(0);
+    private Runnable giveBack = () -> {};
+    private int size;
 
-    RequestBody(int maxBytes, Semaphore smallRoom, Semaphore largeRoom, int expected) {
+    RequestBody(int maxBytes, Room.Kinds rooms, String caller) {
         this.maxBytes = maxBytes;
-        this.smallRoom = smallRoom;
-        this.largeRoom = largeRoom;
-        bytes = Buffer.buffer(expected);
+        this.rooms = rooms;
+        this.caller = caller;
     }
 
     void add(Buffer chunk) {
-        int size = held + chunk.length();
+        size += chunk.length();
         if (size > maxBytes) {
             throw tooLarge(maxBytes);
         }
-        free();
-        if (!roomFor(size).tryAcquire(size)) {
-            throw new HttpRefusal(429, "", "This node has no room for more bodies now. Send it again shortly.");
-        }
-        held = size;
+        hold(size);
         bytes.appendBuffer(chunk);
+    }
+
+    /** For what is made of the body, beyond the usual. */
+    void countAlso(long more) {
+        hold(size + more);
+    }
+
+    private void hold(long total) {
+        free();
+        Runnable taken = rooms.forBody(size).take(caller, total);
+        if (taken == null) {
+            bytes = Buffer.buffer(0);
+            throw new HttpRefusal(
+                    429, "", "This token has its share of the node's room for bodies. Send it again shortly.");
+        }
+        giveBack = taken;
     }
 
     byte[] take() {
@@ -38,15 +49,11 @@ final class RequestBody {
     }
 
     void free() {
-        roomFor(held).release(held);
-        held = 0;
+        giveBack.run();
+        giveBack = () -> {};
     }
 
     static HttpRefusal tooLarge(int maxBytes) {
         return new HttpRefusal(413, "", "The body is over this path's limit of " + maxBytes + " bytes. Send less.");
-    }
-
-    private Semaphore roomFor(int size) {
-        return size <= Limits.SMALL_BODY_BYTES ? smallRoom : largeRoom;
     }
 }

@@ -1,14 +1,20 @@
 package dev.tollgate.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.formats.Json;
+import dev.tollgate.transport.ClientConnections;
+import dev.tollgate.transport.VertxInternals;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
-import java.util.concurrent.Semaphore;
+import io.vertx.core.http.HttpVersion;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The life of one HTTP request: its body in, within the limits, and its one response out. */
 final class RequestContext {
@@ -19,20 +25,19 @@ final class RequestContext {
 
     private final HttpServerRequest request;
     private final Metrics metrics;
-    private final Semaphore resultRoom;
+    private final Room.Kinds rooms;
     private final Context loop = Vertx.currentContext();
     private String label = "other";
-    private Runnable freeRoom = () -> {};
+    private Unsent unsent;
+    private @Nullable RequestBody body;
     private long arrivalTimer = -1;
-    /** Of its own, so that a batch of renewals gets its results while others fill the shared room. */
-    private int allowance = Limits.SMALL_BODY_BYTES;
 
-    private int resultBytes;
     private boolean bodyRead;
     private boolean over;
 
-    RequestContext(HttpServerRequest request, Metrics metrics, Semaphore resultRoom) {
-        this.resultRoom = resultRoom;
+    RequestContext(HttpServerRequest request, Metrics metrics, Room.Kinds rooms) {
+        this.rooms = rooms;
+        unsent = new Unsent(rooms, ClientConnections.NOBODY);
         this.request = request;
         this.metrics = metrics;
     }
@@ -46,8 +51,22 @@ final class RequestContext {
         label = path;
     }
 
+    /** Names whose share of the node's memory it takes. */
+    void countFor(String caller) {
+        unsent = new Unsent(rooms, caller);
+    }
+
+    Unsent unsent() {
+        return unsent;
+    }
+
+    /** Throws an {@link HttpRefusal} if there is no room. */
+    void countWithBody(long bytes) {
+        requireNonNull(body).countAlso(bytes);
+    }
+
     /** The body's room is held until the response, since what was parsed from it lives that long. */
-    void readBody(int maxBytes, Semaphore smallRoom, Semaphore largeRoom, Consumer<byte[]> then) {
+    void readBody(int maxBytes, Consumer<byte[]> then) {
         long declared = declaredLength();
         if (declared == 0) {
             bodyRead = true;
@@ -57,15 +76,14 @@ final class RequestContext {
         if (declared > maxBytes) {
             throw RequestBody.tooLarge(maxBytes);
         }
-        RequestBody body =
-                new RequestBody(maxBytes, smallRoom, largeRoom, (int) Math.min(Math.max(declared, 0), 1 << 16));
-        freeRoom = body::free;
+        RequestBody arriving = new RequestBody(maxBytes, rooms, unsent.caller());
+        body = arriving;
         arrivalTimer = loop.owner()
                 .setTimer(
                         Limits.BODY_ARRIVAL_MS,
                         timer -> write(Response.problem(
                                 408, "", "The body took over " + Limits.BODY_ARRIVAL_MS / 1000 + " s to arrive.")));
-        request.handler(chunk -> guarded(() -> body.add(chunk)));
+        request.handler(chunk -> guarded(() -> arriving.add(chunk)));
         request.exceptionHandler(fault -> {
             if (!bodyRead) {
                 write(Response.problem(400, "", "The body broke off. Send it again."));
@@ -74,7 +92,7 @@ final class RequestContext {
         request.endHandler(ignored -> guarded(() -> {
             bodyRead = true;
             loop.owner().cancelTimer(arrivalTimer);
-            then.accept(body.take());
+            then.accept(arriving.take());
         }));
         if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
             request.response().writeContinue();
@@ -83,18 +101,12 @@ final class RequestContext {
 
     /** From any thread. The body is turned into bytes on the connection's own loop. */
     void respond(Response response) {
-        loop.runOnContext(ignored -> write(response));
+        respond(response, false);
     }
 
-    /** On the loop. The room is held until the response has been sent. */
-    boolean takeRoom(int bytes) {
-        if (bytes <= allowance) {
-            allowance -= bytes;
-            return true;
-        }
-        boolean taken = resultRoom.tryAcquire(bytes);
-        resultBytes += taken ? bytes : 0;
-        return taken;
+    void respond(Response response, boolean aboutLease) {
+        Unsent.Waiting answer = unsent.arrived(response, aboutLease);
+        loop.runOnContext(ignored -> write(answer));
     }
 
     boolean accepts(String contentType) {
@@ -102,16 +114,23 @@ final class RequestContext {
         return accepted != null && accepted.contains(contentType);
     }
 
-    /** On the loop, in place of {@link #respond}: the next piece of a 200. */
-    void stream(String contentType, Buffer piece, boolean last) {
+    /** On the loop, in place of {@link #respond}: the next piece of a 200, and what gives its room back. */
+    void stream(String contentType, Buffer piece, boolean last, Runnable giveBack) {
         if (!over) {
             // Otherwise nginx keeps the quick results back until the slowest is in.
             begin(200, contentType).setChunked(!last).putHeader("X-Accel-Buffering", "no");
         }
         if (last) {
-            end(piece);
+            // HTTP/1.0 has no chunks, so only closing the connection says that there are no more pieces.
+            boolean unbounded = request.response().headWritten() && request.version() == HttpVersion.HTTP_1_0;
+            end(piece, () -> {
+                giveBack.run();
+                if (unbounded) {
+                    request.connection().close();
+                }
+            });
         } else if (piece.length() > 0) {
-            request.response().write(piece);
+            onceSent(request.response().write(piece), giveBack);
         }
     }
 
@@ -121,6 +140,13 @@ final class RequestContext {
         return request.headers().contains(HttpHeaders.TRANSFER_ENCODING)
                 ? -1
                 : length == null ? 0 : Long.parseLong(length);
+    }
+
+    /** For a request that cannot be parsed. Nothing after it can be either. */
+    void refuseAndClose(Response response) {
+        bodyRead = true;
+        write(response);
+        request.connection().close();
     }
 
     private void guarded(Runnable step) {
@@ -134,9 +160,33 @@ final class RequestContext {
     }
 
     private void write(Response response) {
+        write(unsent.arrived(response, false));
+    }
+
+    private void write(Unsent.Waiting answer) {
         if (over) {
+            answer.giveBack().run();
             return;
         }
+        Response response = answer.response();
+        byte[] bytes = response.body() instanceof Response.Raw raw ? raw.bytes() : Json.bytes(response.body());
+        Runnable giveBack = unsent.encoded(answer, bytes.length);
+        if (giveBack != null) {
+            write(response, bytes, giveBack);
+            return;
+        }
+        if (VertxInternals.isBackedUp(request.connection())) {
+            // It sends requests and takes no answers, so even refusals would pile up.
+            VertxInternals.closeAtOnce(request.connection());
+        }
+        if (bytes.length <= Limits.REFUSAL_BYTES) {
+            write(response, bytes, () -> {});
+        } else {
+            write(Unsent.NO_ROOM, Json.bytes(Unsent.NO_ROOM.body()), () -> {});
+        }
+    }
+
+    private void write(Response response, byte[] bytes, Runnable giveBack) {
         HttpServerResponse out = request.response();
         if (response.retryAfterS() != null) {
             out.putHeader("Retry-After", response.retryAfterS().toString());
@@ -145,12 +195,12 @@ final class RequestContext {
         }
         if (response.body() instanceof Response.Raw raw) {
             begin(response.status(), raw.contentType()).putHeader("Content-Security-Policy", POLICY);
-            end(Buffer.buffer(raw.bytes()));
+
         } else {
             boolean problem = response.body() instanceof Response.Problem;
             begin(response.status(), problem ? "application/problem+json" : HttpFront.JSON);
-            end(Buffer.buffer(Json.bytes(response.body())));
         }
+        end(Buffer.buffer(bytes), giveBack);
     }
 
     private HttpServerResponse begin(int status, String contentType) {
@@ -166,10 +216,24 @@ final class RequestContext {
                 .putHeader("X-Content-Type-Options", "nosniff");
     }
 
-    private void end(Buffer last) {
-        request.response().end(last).onComplete(sent -> {
-            freeRoom.run();
-            resultRoom.release(resultBytes);
+    private void end(Buffer last, Runnable giveBack) {
+        onceSent(request.response().end(last), () -> {
+            giveBack.run();
+            if (body != null) {
+                body.free();
+            }
+        });
+    }
+
+    /** Or once the connection has closed, which it does if the client does not take the bytes. */
+    private void onceSent(Future<Void> written, Runnable giveBack) {
+        long timer = written.isComplete()
+                ? -1
+                : loop.owner()
+                        .setTimer(Limits.ANSWER_DEPARTURE_MS, late -> VertxInternals.closeAtOnce(request.connection()));
+        written.onComplete(sent -> {
+            loop.owner().cancelTimer(timer);
+            giveBack.run();
         });
     }
 

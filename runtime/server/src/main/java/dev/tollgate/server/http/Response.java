@@ -1,7 +1,12 @@
 package dev.tollgate.server.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.admission.Answer;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Footprint;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +26,26 @@ record Response(int status, Object body) {
 
     record Pending(String id, String decision) {}
 
-    record Amended(long version, List<String> fencedCells) {}
+    /** {@code lackingCells} did not answer, and may still go by an earlier version. */
+    record Amended(
+            long version,
+            List<String> fencedCells,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lackingCells) {}
+
+    /** JSON that is made already, and that several callers may share. */
+    static Response json(byte[] bytes) {
+        return ok(new Raw(HttpFront.JSON, bytes));
+    }
+
+    /** Of the bodies whose size clients choose. */
+    long footprint() {
+        if (body instanceof QueryRecord record) {
+            return Footprint.of(record.decision());
+        } else if (body instanceof Decision decision) {
+            return Footprint.of(decision);
+        }
+        return body instanceof Query query ? Footprint.of(query) : body instanceof Raw raw ? raw.bytes.length : 0;
+    }
 
     /** Set if the request was not answered, and should be sent again. */
     @Nullable
@@ -53,7 +77,7 @@ record Response(int status, Object body) {
         } else if (answer instanceof Answer.Quoted quoted) {
             return ok(quoted.decision());
         } else if (answer instanceof Answer.Synced synced) {
-            return ok(new Amended(synced.charter().version(), synced.fencedCells()));
+            return ok(new Amended(synced.charter().version(), synced.fencedCells(), List.of()));
         } else if (answer instanceof Answer.Unknown) {
             return problem(404, "id", "has no decision, and is not waiting. Submit its query.");
         } else if (answer instanceof Answer.Invalid invalid) {

@@ -6,6 +6,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.formats.Json;
 import dev.tollgate.formats.JsonList;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
@@ -37,8 +38,8 @@ public final class WarmUp {
 
     /** Encodes and decodes them as the mesh would. */
     public static void carry(Request request, Answer answer) {
-        carry(new Envelope.Ask(0, 0, request, null, new Envelope.Commit(0, 0, 0, 1)));
-        carry(new Envelope.Reply(0, 0, answer, null, new Envelope.Commit(0, 0, 0, 1)));
+        carry(new Envelope.Ask(0, 0, request, null, new Envelope.Commit(0, 0, 0, 1), FeatureLevel.LATEST));
+        carry(new Envelope.Reply(0, 0, answer, null, new Envelope.Commit(0, 0, 0, 1), null));
     }
 
     public static void carry(Message message) {

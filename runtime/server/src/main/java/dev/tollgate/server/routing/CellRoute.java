@@ -3,11 +3,13 @@ package dev.tollgate.server.routing;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +31,10 @@ final class CellRoute {
         @Nullable
         Connection<Envelope> connectionTo(String name);
 
+        /** The same, for reports. */
+        @Nullable
+        Connection<Envelope> bulkConnectionTo(String name);
+
         /** This node's question to them. */
         Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen);
 
@@ -41,7 +47,10 @@ final class CellRoute {
     /** Asking in good times too keeps a connection open to whichever replica leads next. */
     static final long KEEP_IN_TOUCH_MS = 10_000;
 
-    final Throttle throttle = new Throttle();
+    /** Queries that wait get no reply for long, so a node asks meanwhile whether it still goes by the leader's topology. */
+    private static final long ASK_WHILE_WAITING_MS = 250;
+
+    volatile Throttle throttle = new Throttle();
     final String cellName;
 
     private final int cell;
@@ -50,6 +59,10 @@ final class CellRoute {
     private final AtomicLong lastCall = new AtomicLong();
 
     private final AtomicReference<Envelope.@Nullable Commit> seen = new AtomicReference<>();
+    private final BulkyMessages unsent;
+    private volatile Envelope.@Nullable InForce inForce;
+    private volatile boolean heardSinceAsking;
+    private long askAgainAtMs;
     private volatile @Nullable String leader;
     private volatile long searchedAtMs = -SEARCH_EVERY_MS;
 
@@ -57,7 +70,8 @@ final class CellRoute {
     private long inTouchUntilMs =
             Monotonic.millis() + ThreadLocalRandom.current().nextLong(KEEP_IN_TOUCH_MS);
 
-    CellRoute(int cell, String cellName, @Nullable String likelyLeader, Replicas replicas) {
+    CellRoute(int cell, String cellName, @Nullable String likelyLeader, Replicas replicas, BulkyMessages unsent) {
+        this.unsent = unsent;
         this.cell = cell;
         this.cellName = cellName;
         this.replicas = replicas;
@@ -99,6 +113,9 @@ final class CellRoute {
     /** Hearsay is taken only when there is nothing better, since a follower is the last to learn of a death. */
     void hinted(Envelope.Leads hint) {
         witness(hint.committed());
+        if (hint.firsthand()) {
+            heard(hint.inForce());
+        }
         String known = leader;
         if (hint.leader().equals(known) || (!hint.firsthand() && doubtful(hint.leader()))) {
             return;
@@ -108,6 +125,20 @@ final class CellRoute {
             sweep();
         } else {
             search();
+        }
+    }
+
+    /** What its leader last said that it goes by. */
+    Envelope.@Nullable InForce inForce() {
+        return inForce;
+    }
+
+    private void heard(Envelope.@Nullable InForce said) {
+        if (!Objects.equals(said, inForce)) {
+            inForce = said;
+        }
+        if (!heardSinceAsking) {
+            heardSinceAsking = true;
         }
     }
 
@@ -138,6 +169,13 @@ final class CellRoute {
         } else if (Monotonic.millis() >= inTouchUntilMs) {
             inTouchUntilMs = Monotonic.millis() + KEEP_IN_TOUCH_MS;
             search();
+        } else if (Monotonic.millis() >= askAgainAtMs) {
+            askAgainAtMs = Monotonic.millis() + ASK_WHILE_WAITING_MS;
+            String target = leader;
+            if (target != null && !heardSinceAsking && calls.size() >= Throttle.ALWAYS_OPEN) {
+                replicas.send(target, question());
+            }
+            heardSinceAsking = false;
         }
     }
 
@@ -151,11 +189,24 @@ final class CellRoute {
 
     private void send(Call call, String target) {
         call.sentTo = target;
-        call.via = replicas.connectionTo(target);
+
         Request request = call.request instanceof Request.Submit submit
                 ? new Request.Submit(submit.query(), call.deadline.remainingMs())
                 : call.request;
-        if (!replicas.send(target, new Envelope.Ask(cell, call.number, request, call.events, seen.get()))) {
+        Envelope.Ask ask = new Envelope.Ask(cell, call.number, request, call.events, seen.get(), FeatureLevel.LATEST);
+        Connection<Envelope> via = ask.isReport() ? replicas.bulkConnectionTo(target) : replicas.connectionTo(target);
+        call.via = via;
+        if (via == null) {
+            if (!replicas.send(target, ask)) {
+                park(call);
+            }
+            return;
+        }
+        // A request stays queued after its caller has given up, and has given back the room for its body.
+        Runnable giveBack = unsent.take(request);
+        if (giveBack == null) {
+            finish(new Envelope.Reply(cell, call.number, BulkyMessages.NO_ROOM, null));
+        } else if (!via.send(ask, giveBack)) {
             park(call);
         }
     }
@@ -187,6 +238,9 @@ final class CellRoute {
 
     void finish(Envelope.Reply reply) {
         witness(reply.committed());
+        if (reply.committed() != null) {
+            heard(reply.inForce());
+        }
         Call call = calls.remove(reply.call());
         if (call != null) {
             call.done.accept(reply);

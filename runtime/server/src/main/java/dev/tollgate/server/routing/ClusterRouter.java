@@ -3,22 +3,28 @@ package dev.tollgate.server.routing;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.CellReport;
-import dev.tollgate.model.Amendment;
 import dev.tollgate.model.CapacityView;
-import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Query;
+import dev.tollgate.replica.SharedRound;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,26 +36,34 @@ public final class ClusterRouter {
 
     private static final long FENCE_CHECK_EVERY_MS = 2000;
     private static final Answer SITE_UNCHECKED = new Answer.Unavailable(
-            "The ID names a site that this node does not know, and the topology cannot be read.");
+            "The request names a site that this node does not know, and the topology cannot be read.");
+
+    private static final Answer NONE_LEFT = new Answer.Gone("No other cell is left that is not fenced.");
+    private static final Answer SILENT = new Answer.Unavailable("A cell did not answer in time.");
+    private static final Answer CELL_BEHIND =
+            new Answer.Unavailable("The query names a site that its cell has not heard of yet.");
+    private static final Answer OLDER_LEADER = new Answer.Unavailable(
+            "The cell's leader runs an older release, and the cluster is at feature level 0. Upgrade every node.");
+    private static final Pattern SITE_FIELD = Pattern.compile(".*(sites|result_site)(\\[\\d+])?");
 
     private final Switchboard switchboard;
+    private final KnownConfig known;
+    private final Map<Integer, SharedRound<Answer>> syncs = new ConcurrentHashMap<>();
+    private final Set<Integer> catchingUp = ConcurrentHashMap.newKeySet();
     private final String site;
     private final @Nullable String ownCell;
     private final AtomicLong fenceCheckDueMs = new AtomicLong();
-    private final Set<String> fencedCells = ConcurrentHashMap.newKeySet();
-    private final SharedRound<Answer> latestCharter =
-            new SharedRound<>(() -> askFirstCell(new Request.Sync(), "", Deadline.after(VIEW_TIMEOUT_MS)));
-    private final SharedRound<Answer> nearestSync =
-            new SharedRound<>(() -> ask(nearestCell(), new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS)));
-    private final SharedRound<CapacityView> capacity = new SharedRound<>(this::gatherCapacity);
 
-    private volatile Estate estate;
+    private final SharedRound<Answer> latestCharter =
+            new SharedRound<>(() -> askFirstCell(new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS)));
+
+    private final SharedRound<CapacityView> capacity = new SharedRound<>(() -> withEveryCell(this::gatherCapacity));
 
     private ClusterRouter(Switchboard switchboard, NodeConfig config) {
         this.switchboard = switchboard;
         site = config.site();
         ownCell = config.cell();
-        estate = new Estate(config.founding());
+        known = new KnownConfig(switchboard, config.founding());
     }
 
     public static ClusterRouter of(Switchboard switchboard, NodeConfig config) {
@@ -57,11 +71,21 @@ public final class ClusterRouter {
         switchboard.whenBehind(() -> {
             var unused = cluster.syncNearest();
         });
+        switchboard.repeat(cluster::catchUp);
         return cluster;
     }
 
+    private void catchUp() {
+        known.standingCells().filter(known::isBehind).filter(catchingUp::add).forEach(cell -> {
+            var unused = sync(cell)
+                    .thenRunAsync(
+                            () -> catchingUp.remove(cell),
+                            CompletableFuture.delayedExecutor(ASK_AGAIN_MS, TimeUnit.MILLISECONDS));
+        });
+    }
+
     public Estate estate() {
-        return estate;
+        return known.estate();
     }
 
     public String site() {
@@ -69,12 +93,56 @@ public final class ClusterRouter {
     }
 
     public List<String> fencedCells() {
-        return fencedCells.stream().sorted().toList();
+        return known.fencedCells();
     }
 
     /** Asks the ID's home. A site that this node has not heard of may be new, so the charter is read before refusing. */
     public void askHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
-        if (estate.knowsHomeOf(id)) {
+        Query query = BulkyMessages.queryOf(request);
+        findHome(id, request, deadline, answer -> {
+            if (query != null
+                    && answer instanceof Answer.Invalid invalid
+                    && SITE_FIELD.matcher(invalid.field()).matches()) {
+                confirmUnknownSite(query, answer, deadline, () -> askHome(id, request, deadline, done), done);
+            } else {
+                done.accept(answer);
+            }
+        });
+    }
+
+    /** Only the cell that changes the topology can say that a site does not exist. The query's own may be behind. */
+    private void confirmUnknownSite(
+            Query query, Answer refusal, Deadline deadline, Runnable askAgain, Consumer<Answer> done) {
+        if (estate().knowsHomeOf(query.id()) && estate().homeOf(query.id()) == known.amendingCell()) {
+            done.accept(refusal);
+            return;
+        }
+        var unused = refreshBy(deadline).thenAccept(refreshed -> {
+            try {
+                estate().checkSites(query);
+                later(deadline, askAgain, () -> done.accept(CELL_BEHIND));
+            } catch (InvalidInputException unknown) {
+                done.accept(refreshed instanceof Answer.Synced ? refusal : SITE_UNCHECKED);
+            }
+        });
+    }
+
+    private static void later(Deadline deadline, Runnable askAgain, Runnable giveUp) {
+        if (deadline.remainingMs() < ASK_AGAIN_MS) {
+            giveUp.run();
+        } else {
+            CompletableFuture.delayedExecutor(ASK_AGAIN_MS, TimeUnit.MILLISECONDS)
+                    .execute(askAgain);
+        }
+    }
+
+    private CompletableFuture<Answer> refreshBy(Deadline deadline) {
+        return refresh()
+                .completeOnTimeout(SITE_UNCHECKED, deadline.giveUpAtMs() - Monotonic.millis(), TimeUnit.MILLISECONDS);
+    }
+
+    private void findHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
+        if (estate().knowsHomeOf(id)) {
             askKnownHome(id, request, deadline, answer -> {
                 if (answer instanceof Answer.Misdirected) {
                     askAfterRefresh(id, request, deadline, done);
@@ -88,24 +156,22 @@ public final class ClusterRouter {
     }
 
     private void askAfterRefresh(String id, Request request, Deadline deadline, Consumer<Answer> done) {
-        var unused = refresh()
-                .completeOnTimeout(SITE_UNCHECKED, deadline.giveUpAtMs() - Monotonic.millis(), TimeUnit.MILLISECONDS)
-                .thenAccept(refreshed -> {
-                    if (estate.knowsHomeOf(id) || refreshed instanceof Answer.Synced) {
-                        askKnownHome(id, request, deadline, answer -> {
-                            if (!(answer instanceof Answer.Misdirected wrong)) {
-                                done.accept(answer);
-                            } else if (deadline.remainingMs() < ASK_AGAIN_MS) {
-                                done.accept(new Answer.Unavailable(wrong.why()));
-                            } else {
-                                CompletableFuture.delayedExecutor(ASK_AGAIN_MS, TimeUnit.MILLISECONDS)
-                                        .execute(() -> askAfterRefresh(id, request, deadline, done));
-                            }
-                        });
+        var unused = refreshBy(deadline).thenAccept(refreshed -> {
+            if (estate().knowsHomeOf(id) || refreshed instanceof Answer.Synced) {
+                askKnownHome(id, request, deadline, answer -> {
+                    if (answer instanceof Answer.Misdirected wrong) {
+                        later(
+                                deadline,
+                                () -> askAfterRefresh(id, request, deadline, done),
+                                () -> done.accept(new Answer.Unavailable(wrong.why())));
                     } else {
-                        done.accept(SITE_UNCHECKED);
+                        done.accept(answer);
                     }
                 });
+            } else {
+                done.accept(SITE_UNCHECKED);
+            }
+        });
     }
 
     /** The nearest cell goes first, since it can tell that the first one is fenced. Gives the first one's answer. */
@@ -116,7 +182,7 @@ public final class ClusterRouter {
     /** The first cell to answer of the site's owner, this node's own, and the rest. {@link Estate#NONE} if none does. */
     public CompletableFuture<Integer> livingHome(int site, Deadline deadline) {
         IntStream preferred =
-                IntStream.of(estate.cellOfSite(site), nearestCell()).filter(cell -> !fenced(cell));
+                IntStream.of(estate().cellOfSite(site), nearestCell()).filter(cell -> !fenced(cell));
         return firstToAnswer(
                 IntStream.concat(preferred, standingCells()).distinct().iterator(), deadline);
     }
@@ -126,31 +192,69 @@ public final class ClusterRouter {
             return CompletableFuture.completedFuture(Estate.NONE);
         }
         int cell = cells.nextInt();
-        return ask(cell, new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS))
+        return sync(cell)
                 .thenCompose(answer -> answer instanceof Answer.Synced && !fenced(cell)
                         ? CompletableFuture.completedFuture(cell)
                         : firstToAnswer(cells, deadline));
     }
 
-    /** The names of the cells, but for the fenced ones and {@code except}, that do not say that they have the version. */
-    public CompletableFuture<List<String>> lacking(long version, String except) {
-        List<CompletableFuture<List<String>>> asked = standingCells()
-                .filter(cell -> !nameOf(cell).equals(except))
-                .mapToObj(cell -> ask(cell, new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS))
-                        .thenApply(answer -> answer instanceof Answer.Synced synced
-                                        && synced.charter().version() == version
-                                ? List.<String>of()
-                                : List.of(nameOf(cell))))
-                .toList();
-        return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
-                .thenApply(all ->
-                        asked.stream().flatMap(one -> one.join().stream()).toList());
+    /** Whether the cell decides the IDs that name the site alone. It does once every cell has heard of the site. */
+    public boolean isSettled(int site, int cell) {
+        Envelope.InForce said = switchboard.inForceAt(cell);
+        return said == null || site < said.settledSites();
+    }
+
+    /** The version of each cell that is neither fenced nor {@code except}, by name. It is empty for one that is silent. */
+    public CompletableFuture<Map<String, OptionalLong>> versions(Set<String> except) {
+        Map<String, CompletableFuture<Answer>> asked = new TreeMap<>();
+        standingCells()
+                .filter(cell -> !except.contains(nameOf(cell)))
+                .forEach(cell -> asked.put(nameOf(cell), sync(cell)));
+        return CompletableFuture.allOf(asked.values().toArray(CompletableFuture[]::new))
+                .thenApply(all -> {
+                    Map<String, OptionalLong> versions = new TreeMap<>();
+                    asked.forEach((name, answer) -> versions.put(
+                            name,
+                            answer.join() instanceof Answer.Synced synced
+                                    ? OptionalLong.of(synced.charter().version())
+                                    : OptionalLong.empty()));
+                    return versions;
+                });
+    }
+
+    /** Asks the first cell, other than {@code except}, that answers. They are all tried at once, since many may be lost. */
+    public CompletableFuture<Answer> askAnyCell(Request request, String except, Deadline deadline) {
+        CompletableFuture<Integer> first = CompletableFuture.completedFuture(Estate.NONE);
+        int[] others =
+                standingCells().filter(cell -> !nameOf(cell).equals(except)).toArray();
+        for (int cell : others) {
+            CompletableFuture<Answer> synced = sync(cell);
+            first = first.thenCompose(earlier -> earlier != Estate.NONE
+                    ? CompletableFuture.completedFuture(earlier)
+                    : synced.thenApply(
+                            answer -> answer instanceof Answer.Synced && !fenced(cell) ? cell : Estate.NONE));
+        }
+        return first.thenCompose(cell -> cell != Estate.NONE
+                ? ask(cell, request, deadline)
+                : CompletableFuture.completedFuture(others.length == 0 ? NONE_LEFT : SILENT));
+    }
+
+    /** Callers share it, since each answer carries the whole configuration, on the connection that renewals take. */
+    private CompletableFuture<Answer> sync(int cell) {
+        Deadline deadline = Deadline.after(VIEW_TIMEOUT_MS);
+        return syncs.computeIfAbsent(
+                        cell,
+                        first ->
+                                new SharedRound<>(() -> ask(cell, new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS))))
+                .ask()
+                .copy()
+                .completeOnTimeout(SILENT, deadline.lastMomentInMs(), TimeUnit.MILLISECONDS);
     }
 
     private void askKnownHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
         int home;
         try {
-            home = estate.homeOf(id);
+            home = estate().homeOf(id);
         } catch (InvalidInputException unknownSite) {
             done.accept(new Answer.Invalid(unknownSite.field(), unknownSite.problem()));
             return;
@@ -173,42 +277,65 @@ public final class ClusterRouter {
     }
 
     private void ask(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
-        switchboard.ask(cell, request, estate, deadline, answer -> {
-            learn(cell, answer);
+        if (request instanceof Request.Sync || !mayLeadAsOlderRelease(cell)) {
+            send(cell, request, deadline, done);
+            return;
+        }
+        send(cell, new Request.Sync(), deadline, synced -> {
+            if (synced instanceof Answer.Synced) {
+                send(cell, request, deadline, done);
+            } else {
+                done.accept(synced);
+            }
+        });
+    }
+
+    private void send(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
+        Estate before = estate();
+        switchboard.ask(cell, request, before, deadline, answer -> {
+            known.learn(cell, answer, before);
             if (answer instanceof Answer.Unavailable) {
                 askWhetherFenced(cell);
             }
-            done.accept(answer);
+            done.accept(answer instanceof Answer.Synced && mayLeadAsOlderRelease(cell) ? OLDER_LEADER : answer);
         });
+    }
+
+    /** The first release ignores part of what this one asks, and would answer as if it had not. */
+    private boolean mayLeadAsOlderRelease(int cell) {
+        return !estate().hasLevel(FeatureLevel.ONE) && switchboard.inForceAt(cell) == null;
     }
 
     /** A fenced cell is stopped, so only another can say that it is no use waiting for it. */
     private void askWhetherFenced(int silent) {
         long now = Monotonic.millis();
         long due = fenceCheckDueMs.get();
-        if (now >= due && estate.cellCount() > 1 && fenceCheckDueMs.compareAndSet(due, now + FENCE_CHECK_EVERY_MS)) {
-            int other = (silent + ThreadLocalRandom.current().nextInt(1, estate.cellCount())) % estate.cellCount();
+        if (now >= due && estate().cellCount() > 1 && fenceCheckDueMs.compareAndSet(due, now + FENCE_CHECK_EVERY_MS)) {
+            int other = (silent + ThreadLocalRandom.current().nextInt(1, estate().cellCount())) % estate().cellCount();
+            Estate before = estate();
             switchboard.ask(
-                    other, new Request.Sync(), estate, Deadline.after(VIEW_TIMEOUT_MS), answer -> learn(other, answer));
+                    other,
+                    new Request.Sync(),
+                    before,
+                    Deadline.after(VIEW_TIMEOUT_MS),
+                    answer -> known.learn(other, answer, before));
         }
     }
 
-    /** Asks the first cell, other than {@code except}, that is not fenced. Topologies are amended there. */
-    public CompletableFuture<Answer> askFirstCell(Request request, String except, Deadline deadline) {
-        for (int cell = 0; cell < estate.cellCount(); cell++) {
-            if (!fenced(cell) && !nameOf(cell).equals(except)) {
-                return ask(cell, request, deadline)
+    /** Asks the first cell that is not fenced. Topologies are amended there. */
+    public CompletableFuture<Answer> askFirstCell(Request request, Deadline deadline) {
+        int cell = known.amendingCell();
+        return fenced(cell)
+                ? CompletableFuture.completedFuture(NONE_LEFT)
+                : ask(cell, request, deadline)
                         .thenCompose(answer -> answer instanceof Answer.Gone
-                                ? askFirstCell(request, except, deadline)
+                                ? askFirstCell(request, deadline)
                                 : CompletableFuture.completedFuture(answer));
-            }
-        }
-        return CompletableFuture.completedFuture(new Answer.Gone("No other cell is left that is not fenced."));
     }
 
     /** The name of the first cell that is not fenced. */
     public String amendingCell() {
-        return nameOf(standingCells().findFirst().orElse(0));
+        return nameOf(known.amendingCell());
     }
 
     /** A sync of the cell that holds the newest topology. */
@@ -218,15 +345,14 @@ public final class ClusterRouter {
 
     /** A sync of the cell of this node's site. */
     public CompletableFuture<Answer> syncNearest() {
-        return nearestSync.ask();
+        return sync(nearestCell());
     }
 
     /** An estate that knows all the report's resources, unless its cell cannot be asked. */
     public CompletableFuture<Estate> estateOf(CellReport report) {
-        return report.reserved().length <= estate.resourceCount()
-                ? CompletableFuture.completedFuture(estate)
-                : ask(report.cell(), new Request.Sync(), Deadline.after(VIEW_TIMEOUT_MS))
-                        .thenApply(synced -> estate);
+        return report.reserved().length <= estate().resourceCount()
+                ? CompletableFuture.completedFuture(estate())
+                : sync(report.cell()).thenApply(synced -> estate());
     }
 
     public CompletableFuture<CapacityView> capacity() {
@@ -248,9 +374,24 @@ public final class ClusterRouter {
 
     /** A replica's own cell, or that of an agent's site. The first that stands if the site is new or that cell is fenced. */
     public int nearestCell() {
-        int index = estate.siteIndex(site);
-        int own = ownCell != null ? estate.cellIndex(ownCell) : index == Estate.NONE ? 0 : estate.cellOfSite(index);
+        int index = estate().siteIndex(site);
+        int own = ownCell != null ? estate().cellIndex(ownCell) : index == Estate.NONE ? 0 : estate().cellOfSite(index);
         return fenced(own) ? standingCells().findFirst().orElse(own) : own;
+    }
+
+    /** Runs work that asks every cell, and again if their answers show that there are more. */
+    public <T> CompletableFuture<T> withEveryCell(Supplier<CompletableFuture<T>> work) {
+        int cells = estate().cellCount();
+        return work.get()
+                .thenCompose(result -> caughtUp()
+                        .thenCompose(now ->
+                                estate().cellCount() > cells ? work.get() : CompletableFuture.completedFuture(result)));
+    }
+
+    /** Completes once this node has taken up, or failed to get, all that the leaders' answers so far have told of. */
+    private CompletableFuture<Void> caughtUp() {
+        return CompletableFuture.allOf(
+                standingCells().filter(known::isBehind).mapToObj(this::sync).toArray(CompletableFuture[]::new));
     }
 
     private CompletableFuture<CapacityView> gatherCapacity() {
@@ -261,49 +402,24 @@ public final class ClusterRouter {
                 .toList();
         // The merge is work for the common pool, and not for the leader's thread or a connection's.
         return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))
-                .thenCombineAsync(
-                        ask(nearestCell(), new Request.Sync(), deadline),
-                        (all, synced) -> CellReport.merge(
-                                estate,
-                                reports.stream()
-                                        .map(CompletableFuture::join)
-                                        .filter(Answer.Reported.class::isInstance)
-                                        .map(answer -> ((Answer.Reported) answer).report())
-                                        .toList(),
-                                Monotonic.millis() - askedAtMs));
-    }
-
-    private void learn(int cell, Answer answer) {
-        if (answer instanceof Answer.Synced synced) {
-            fencedCells.addAll(synced.fencedCells());
-            adopt(cell, synced.charter());
-        } else if (answer instanceof Answer.Reported reported) {
-            reported.report().fencedCells().stream()
-                    .filter(fenced -> fenced < estate.cellCount())
-                    .forEach(fenced -> fencedCells.add(nameOf(fenced)));
-        } else if (answer instanceof Answer.Gone) {
-            fencedCells.add(nameOf(cell));
-        }
-    }
-
-    /** The last versions of a fenced cell may have been lost with it, so its successor's word replaces them. */
-    private synchronized void adopt(int from, ClusterConfig config) {
-        long known = estate.charter().version();
-        boolean replaces = config.version() < known
-                && fenced(Amendment.authorOf(known))
-                && nameOf(from).equals(amendingCell());
-        if (replaces || (config.version() > known && !fenced(from))) {
-            switchboard.useCells(config.cells());
-            estate = new Estate(config);
-        }
+                .thenCombine(syncNearest(), (all, synced) -> synced)
+                .thenCompose(synced -> caughtUp())
+                .thenApplyAsync(caughtUp -> CellReport.merge(
+                        estate(),
+                        reports.stream()
+                                .map(CompletableFuture::join)
+                                .filter(Answer.Reported.class::isInstance)
+                                .map(answer -> ((Answer.Reported) answer).report())
+                                .toList(),
+                        Monotonic.millis() - askedAtMs));
     }
 
     private IntStream standingCells() {
-        return IntStream.range(0, estate.cellCount()).filter(cell -> !fenced(cell));
+        return known.standingCells();
     }
 
     private boolean fenced(int cell) {
-        return fencedCells.contains(nameOf(cell));
+        return known.fenced(cell);
     }
 
     private String nameOf(int cell) {

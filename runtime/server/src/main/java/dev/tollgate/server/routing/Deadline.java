@@ -10,7 +10,8 @@ import dev.tollgate.transport.Monotonic;
  */
 public record Deadline(long pendingAtMs, long giveUpAtMs) {
     private static final long GRACE_MS = 1000;
-    private static final long SHORTEST_MS = 2000;
+    private static final long SHORTEST_MS = 1800;
+    private static final long LAST_STEP_MS = 100;
 
     public static Deadline after(long timeoutMs) {
         long now = Monotonic.millis();
@@ -19,6 +20,11 @@ public record Deadline(long pendingAtMs, long giveUpAtMs) {
 
     public long remainingMs() {
         return Math.max(0, pendingAtMs - Monotonic.millis());
+    }
+
+    /** For work of several steps: how long until the caller must hear, which leaves the last step time to give up. */
+    public long lastMomentInMs() {
+        return Math.max(giveUpAtMs + LAST_STEP_MS, pendingAtMs + SHORTEST_MS + LAST_STEP_MS) - Monotonic.millis();
     }
 
     public boolean passed() {

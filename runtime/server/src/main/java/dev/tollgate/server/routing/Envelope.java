@@ -6,9 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
-import dev.tollgate.ledger.usage.Grouping;
-import java.time.Instant;
-import java.util.List;
+import dev.tollgate.server.usage.UsageRange;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and agents send each other over the mesh. */
@@ -24,6 +22,7 @@ public sealed interface Envelope {
      * @param cell named so that a wrong address can never get an ID decided away from its home
      * @param events what to read from the history once the request, a sync, is done
      * @param seen the furthest that the sender has seen the cell commit
+     * @param featureLevel the highest that the sender can run, or 0 from an earlier release
      */
     @JsonTypeName("Ask")
     record Ask(
@@ -31,7 +30,13 @@ public sealed interface Envelope {
             long call,
             Request request,
             @Nullable EventRange events,
-            @Nullable Commit seen) implements Envelope {}
+            @Nullable Commit seen,
+            int featureLevel) implements Envelope {
+        /** Whether its answer may be large, and is not urgent. */
+        boolean isReport() {
+            return events != null || request instanceof Request.ListQueries || request instanceof Request.ReadActivity;
+        }
+    }
 
     /** The reply to an {@link Ask}. The page of events is in its public form. */
     @JsonTypeName("Reply")
@@ -40,10 +45,12 @@ public sealed interface Envelope {
             long call,
             Answer answer,
             byte @Nullable [] page,
-            @Nullable Commit committed) implements Envelope {
+            @Nullable Commit committed,
+            @Nullable InForce inForce)
+            implements Envelope {
         /** From this node itself. */
         public Reply(int cell, long call, Answer answer, byte @Nullable [] page) {
-            this(cell, call, answer, page, null);
+            this(cell, call, answer, page, null, null);
         }
     }
 
@@ -57,13 +64,16 @@ public sealed interface Envelope {
      * @param featureLevel the highest that the sender can run
      * @param seen the furthest that the sender has seen the cell commit
      * @param startingIn from a replica that has just started, to any node: its cell, about which it wants to be asked
+     * @param heapBytes the most heap that the sender may use, or 0 from an earlier release
      */
     @JsonTypeName("WhoLeads")
     record WhoLeads(
             @Nullable String node,
             int featureLevel,
             @Nullable Commit seen,
-            @Nullable Integer startingIn) implements Envelope {}
+            @Nullable Integer startingIn,
+            long heapBytes)
+            implements Envelope {}
 
     /** A hint, firsthand if it comes from the leader itself. A replica also gives it when it is taken for the leader. */
     @JsonTypeName("Leads")
@@ -71,7 +81,16 @@ public sealed interface Envelope {
             int cell,
             String leader,
             boolean firsthand,
-            @Nullable Commit committed) implements Envelope {}
+            @Nullable Commit committed,
+            @Nullable InForce inForce) implements Envelope {}
+
+    /**
+     * What a leader goes by, so that a node can tell when its own view is old. Earlier releases send none.
+     *
+     * @param fences how many cells it knows to be fenced
+     * @param settledSites how many of the sites every cell has heard of
+     */
+    record InForce(long version, int featureLevel, int fences, int settledSites) {}
 
     /**
      * An entry of a cell's log that is committed. If all its replicas go back in time, other nodes still know of it.
@@ -94,7 +113,4 @@ public sealed interface Envelope {
             this(after, limit, null);
         }
     }
-
-    /** It includes {@code from}, but not {@code to}. */
-    record UsageRange(Instant from, Instant to, List<Grouping> by) {}
 }

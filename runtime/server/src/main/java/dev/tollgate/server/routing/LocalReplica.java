@@ -5,11 +5,11 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
+import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.NodeConfig;
-import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,7 +38,17 @@ public interface LocalReplica extends AutoCloseable {
     List<Event> events(long after, int limit);
 
     /** The sums of its history over that time, or null if they take longer than one request should. */
-    default @Nullable Usage usage(Instant from, Instant to) throws IOException {
+    default Usage.@Nullable Page usage(UsageRange range) {
+        return null;
+    }
+
+    /** Null if it keeps no leases. */
+    default @Nullable HeapShare heapShare() {
+        return null;
+    }
+
+    /** Null until it has applied a batch. */
+    default Envelope.@Nullable InForce inForce() {
         return null;
     }
 

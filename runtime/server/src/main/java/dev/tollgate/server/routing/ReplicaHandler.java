@@ -5,37 +5,48 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.replica.HeapShare;
+import dev.tollgate.replica.ReadingDesk;
 import dev.tollgate.replica.store.Position;
-import io.vertx.core.Vertx;
+import dev.tollgate.server.usage.UsageRange;
 import io.vertx.core.buffer.Buffer;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves what any node, this one too, brings to the replica in this process. */
 final class ReplicaHandler {
     private static final int FULL_PAGE_BYTES = 4 << 20;
-    private static final int MAX_PAGE_READS = 64;
+    private static final Answer STILL_SUMMING = new Answer.Overloaded(Usage.STILL_SUMMING);
+    private static final String OLDER_NODE =
+            "The node that was asked runs an older release, which this cluster cannot work with. Upgrade it.";
+    private static final long MIB = 1 << 20;
     private static final String SOME_NODE = "another node";
 
-    private final Vertx vertx;
     private final String name;
     private final int cell;
     private final LocalReplica replica;
-    private final Semaphore pageReads = new Semaphore(MAX_PAGE_READS);
+    private final ReadingDesk pages = new ReadingDesk("pages of events", 64);
+    private final ReadingDesk usage = new ReadingDesk("usage reports", 4);
+    private final BulkyMessages requests =
+            new BulkyMessages(Math.max(64 * MIB, Runtime.getRuntime().maxMemory() / 8));
+    private final BulkyMessages reports = new BulkyMessages(32 * MIB);
+
+    /** Few, since renewals queue behind them. */
+    private final BulkyMessages answers = new BulkyMessages(16 * MIB);
+
     private volatile boolean hasServed;
 
-    ReplicaHandler(Vertx vertx, String name, int cell, LocalReplica replica) {
-        this.vertx = vertx;
+    ReplicaHandler(String name, int cell, LocalReplica replica) {
+
         this.name = name;
         this.cell = cell;
         this.replica = replica;
     }
 
-    void receive(Envelope envelope, Consumer<Envelope> back) {
+    void receive(Envelope envelope, WayBack back) {
         if (envelope instanceof Envelope.Ask ask) {
             serve(ask, back);
         } else if (envelope instanceof Envelope.Tell tell) {
@@ -46,11 +57,24 @@ final class ReplicaHandler {
         } else if (envelope instanceof Envelope.WhoLeads question) {
             witnessed(Objects.requireNonNullElse(question.node(), SOME_NODE), question.seen());
             if (name.equals(replica.leader())) {
-                back.accept(new Envelope.Leads(cell, name, true, replica.obstacle() == null ? committed() : null));
+                back.send(new Envelope.Leads(
+                        cell, name, true, replica.obstacle() == null ? committed() : null, replica.inForce()));
             }
         } else {
             throw new IllegalArgumentException("A replica cannot take " + envelope.getClass());
         }
+    }
+
+    void heapReported(String otherReplica, long bytes) {
+        HeapShare share = replica.heapShare();
+        if (share != null && bytes > 0) {
+            share.reported(otherReplica, bytes);
+        }
+    }
+
+    void stopReading() {
+        pages.close();
+        usage.close();
     }
 
     private void witnessed(String node, Envelope.@Nullable Commit seen) {
@@ -65,66 +89,59 @@ final class ReplicaHandler {
         return hasServed ? new Envelope.Commit(cell, entry.term(), entry.index(), replica.stampOf(entry.term())) : null;
     }
 
-    private void serve(Envelope.Ask ask, Consumer<Envelope> back) {
+    private void serve(Envelope.Ask ask, WayBack back) {
         if (ask.cell() != cell) {
-            back.accept(new Envelope.Declined(ask.cell(), ask.call(), name, name + " is a replica of another cell."));
+            back.send(new Envelope.Declined(ask.cell(), ask.call(), name, name + " is a replica of another cell."));
             return;
         }
         witnessed(SOME_NODE, ask.seen());
+        Envelope.InForce inForce = ask.featureLevel() == FeatureLevel.ZERO ? replica.inForce() : null;
+        if (inForce != null && inForce.featureLevel() != FeatureLevel.ONE) {
+            reply(ask, new Answer.Unavailable(OLDER_NODE), null, back);
+            return;
+        }
+        Runnable giveBack = requests.take(ask.request());
+        if (giveBack == null) {
+            reply(ask, BulkyMessages.NO_ROOM, null, back);
+            return;
+        }
         replica.request(ask.request(), answer -> {
+            giveBack.run();
             if (!hasServed && !(answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded)) {
                 hasServed = true;
             }
             if (answer instanceof Answer.Unavailable unavailable) {
-                back.accept(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
+                back.send(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
                 correct(back);
             } else if (ask.events() != null && answer instanceof Answer.Synced) {
                 readPage(ask, ask.events(), answer, back);
             } else {
-                back.accept(reply(ask, answer, null));
+                reply(ask, answer, null, back);
             }
         });
     }
 
     /** Tells a node that has taken this replica for the leader, if that was wrong. */
-    private void correct(Consumer<Envelope> back) {
+    private void correct(WayBack back) {
         String leader = replica.leader();
         if (leader != null && !leader.equals(name)) {
-            back.accept(new Envelope.Leads(cell, leader, false, null));
+            back.send(new Envelope.Leads(cell, leader, false, null, null));
         }
     }
 
-    private void readPage(Envelope.Ask ask, Envelope.EventRange range, Answer synced, Consumer<Envelope> back) {
-        if (!pageReads.tryAcquire()) {
-            back.accept(reply(ask, new Answer.Overloaded(MAX_PAGE_READS + " pages of events are being read."), null));
-            return;
+    private void readPage(Envelope.Ask ask, Envelope.EventRange range, Answer synced, WayBack back) {
+        UsageRange sums = range.usage();
+        Consumer<Answer> refuse = answer -> reply(ask, answer, null, back);
+        if (sums == null) {
+            pages.read(() -> reply(ask, synced, page(range), back), refuse);
+        } else {
+            usage.read(
+                    () -> {
+                        Usage.Page rows = replica.usage(sums);
+                        reply(ask, rows == null ? STILL_SUMMING : synced, rows == null ? null : Json.bytes(rows), back);
+                    },
+                    refuse);
         }
-        Envelope.UsageRange usage = range.usage();
-        vertx.executeBlocking(() -> usage == null ? page(range) : sums(usage), false)
-                .onComplete(read -> {
-                    pageReads.release();
-                    if (read.succeeded() && read.result() == null) {
-                        back.accept(
-                                reply(ask, new Answer.Overloaded("The cell is still summing up its history."), null));
-                        return;
-                    }
-                    back.accept(
-                            read.succeeded()
-                                    ? reply(ask, synced, read.result())
-                                    : reply(
-                                            ask,
-                                            new Answer.Unavailable("The history cannot be read: " + read.cause()),
-                                            null));
-                });
-    }
-
-    private byte @Nullable [] sums(Envelope.UsageRange range) throws IOException {
-        Usage usage = replica.usage(range.from(), range.to());
-        return usage == null
-                ? null
-                : Json.bytes(new Usage.Rows(range.by().stream()
-                        .flatMap(by -> usage.rows(by).stream())
-                        .toList()));
     }
 
     private byte[] page(Envelope.EventRange range) {
@@ -144,7 +161,13 @@ final class ReplicaHandler {
         return page.appendString("]}").getBytes();
     }
 
-    private Envelope.Reply reply(Envelope.Ask ask, Answer answer, byte @Nullable [] page) {
-        return new Envelope.Reply(ask.cell(), ask.call(), answer, page, committed());
+    private void reply(Envelope.Ask ask, Answer answer, byte @Nullable [] page, WayBack back) {
+        Envelope.Reply reply = new Envelope.Reply(cell, ask.call(), answer, page, committed(), replica.inForce());
+        Runnable giveBack = (ask.isReport() ? reports : answers).take(ask.request(), reply);
+        if (giveBack == null) {
+            reply(ask, BulkyMessages.NO_ROOM, null, back);
+        } else {
+            back.send(reply, giveBack);
+        }
     }
 }

@@ -30,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 /** Joins this process's agent or replica, and its clients' requests, to the mesh. Any thread may call it. */
 public final class Switchboard implements Agent.Network {
     private static final long SWEEP_MS = 50;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private final EventLoops loops;
     private final NodeConfig config;
     private final Mesh<Envelope> mesh;
     private final List<CellRoute> routes = new CopyOnWriteArrayList<>();
+
+    private final BulkyMessages unsent = new BulkyMessages(Math.max(64 << 20, HEAP_BYTES / 8));
 
     private final ReportedLevels levels = new ReportedLevels();
 
@@ -70,7 +73,29 @@ public final class Switchboard implements Agent.Network {
     }
 
     private CellRoute route(int index, Cell cell) {
-        return new CellRoute(index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()));
+        return new CellRoute(index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()), unsent);
+    }
+
+    Envelope.@Nullable InForce inForceAt(int cell) {
+        return routes.get(cell).inForce();
+    }
+
+    /** Open queries that may wait under the new rules must not count as a backlog. */
+    void tenantsChanged() {
+        routes.forEach(route -> route.throttle = new Throttle());
+    }
+
+    /** Runs it now and then, on a loop. */
+    void repeat(Runnable step) {
+        loops.next().runOnContext(ignored -> loops.vertx().setPeriodic(SWEEP_MS, timer -> step.run()));
+    }
+
+    /** Ends the threads that read this replica's history for other nodes. */
+    public void stopReading() {
+        ReplicaHandler replica = desk;
+        if (replica != null) {
+            replica.stopReading();
+        }
     }
 
     /** Called when the leader in this process writes to a cell that the node has not heard of. */
@@ -80,9 +105,7 @@ public final class Switchboard implements Agent.Network {
 
     public void start() throws IOException {
         mesh.listen(Address.parse(config.listen().mesh()));
-        loops.next()
-                .runOnContext(
-                        ignored -> loops.vertx().setPeriodic(SWEEP_MS, timer -> routes.forEach(CellRoute::sweep)));
+        repeat(() -> routes.forEach(CellRoute::sweep));
     }
 
     /** Makes this process answer the probes for its site, with the healthy millicores of that moment, if known. */
@@ -94,8 +117,8 @@ public final class Switchboard implements Agent.Network {
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {
-        desk = new ReplicaHandler(loops.vertx(), config.name(), cell, replica);
-        Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell);
+        desk = new ReplicaHandler(config.name(), cell, replica);
+        Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell, HEAP_BYTES);
         witnessCall.start(
                 loops.vertx(),
                 peers.serving().stream()
@@ -113,14 +136,15 @@ public final class Switchboard implements Agent.Network {
     /** Answers exactly once, on any thread, by the deadline. */
     public void ask(int cell, Request request, Estate estate, Deadline deadline, Consumer<Answer> done) {
         CellRoute route = routes.get(cell);
+        Throttle throttle = route.throttle;
         long nowMs = Monotonic.millis();
         // A query that may wait stays open for long, which says nothing about the cell's speed.
         if (!(request instanceof Request.Submit submit
                 && estate.rulesOf(submit.query().tenant()).maxWaitS(submit.query()) == 0)) {
             route.call(request, null, deadline, reply -> done.accept(reply.answer()));
-        } else if (route.throttle.enter(submit.query().tenant(), nowMs)) {
+        } else if (throttle.enter(submit.query().tenant(), nowMs)) {
             route.call(request, null, deadline, reply -> {
-                route.throttle.leave(submit.query().tenant(), reply.answer(), nowMs, Monotonic.millis());
+                throttle.leave(submit.query().tenant(), reply.answer(), nowMs, Monotonic.millis());
                 done.accept(reply.answer());
             });
         } else {
@@ -176,7 +200,7 @@ public final class Switchboard implements Agent.Network {
         routes.forEach(CellRoute::abandon);
     }
 
-    private void receive(Envelope envelope, Consumer<Envelope> back) {
+    private void receive(Envelope envelope, WayBack back) {
         ReplicaHandler replica = desk;
         if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
             levels.heard(question.node(), question.featureLevel(), Monotonic.millis());
@@ -189,23 +213,29 @@ public final class Switchboard implements Agent.Network {
             routes.get(hint.cell()).hinted(hint);
         } else if (envelope instanceof Envelope.WhoLeads call && call.startingIn() != null) {
             if (call.startingIn() < routes.size()) {
-                back.accept(routes.get(call.startingIn()).question());
+                back.send(routes.get(call.startingIn()).question());
             }
         } else if (replica != null) {
             replica.receive(envelope, back);
             if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
                 witnessCall.heard(question.node(), question.seen() != null);
+                if (sharesCellWith(question.node())) {
+                    replica.heapReported(question.node(), question.heapBytes());
+                }
             }
         } else if (envelope instanceof Envelope.Tell tell) {
             agent.accept(tell.message());
         } else if (envelope instanceof Envelope.Ask ask) {
-            back.accept(new Envelope.Declined(ask.cell(), ask.call(), config.name(), "Its replicas are starting."));
+            back.send(new Envelope.Declined(ask.cell(), ask.call(), config.name(), "Its replicas are starting."));
         }
     }
 
     private boolean send(String node, Envelope envelope) {
         if (node.equals(config.name())) {
-            receive(envelope, answer -> receive(answer, unheard -> {}));
+            receive(envelope, (answer, left) -> {
+                left.run();
+                receive(answer, (unheard, gone) -> gone.run());
+            });
             return true;
         }
         Connection<Envelope> connection = connectionTo(node);
@@ -215,6 +245,11 @@ public final class Switchboard implements Agent.Network {
     private @Nullable Connection<Envelope> connectionTo(String node) {
         NodeConfig.Peer peer = peers.named(node);
         return peer == null ? null : mesh.to(peer.mesh());
+    }
+
+    private boolean sharesCellWith(String node) {
+        NodeConfig.Peer peer = peers.named(node);
+        return peer != null && peer.role() == NodeConfig.Role.REPLICA && Objects.equals(peer.cell(), config.cell());
     }
 
     private @Nullable String likelyLeader(Cell cell) {
@@ -248,8 +283,14 @@ public final class Switchboard implements Agent.Network {
         }
 
         @Override
+        public @Nullable Connection<Envelope> bulkConnectionTo(String name) {
+            NodeConfig.Peer peer = peers.named(name);
+            return peer == null ? null : mesh.bulkTo(peer.mesh());
+        }
+
+        @Override
         public Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen) {
-            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, seen, null);
+            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, seen, null, HEAP_BYTES);
         }
 
         @Override

@@ -1,10 +1,12 @@
 package dev.tollgate.server.usage;
 
 import dev.tollgate.formats.Binary;
+import dev.tollgate.ledger.Decisions;
+import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Threads;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,12 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sums a replica's history in blocks, so that a range costs the blocks within it and the events of the two at its
- * edges. The blocks follow from the history alone: if they are lost, damaged or of another history, they are made again.
+ * Sums a replica's history in blocks, so that a report costs its rows and the events of the two blocks at its edges. It
+ * holds nothing for each lease or tenant on the heap. The blocks follow from the history alone: if they are lost,
+ * damaged or of another history, they are made again.
  */
 public final class UsageIndex implements AutoCloseable {
-    /** A block takes about a quarter of a second to sum. */
-    public static final int BLOCK_EVENTS = 25_000;
+    /** A block ends at this many events, or changed accounts. It takes about a quarter of a second to sum. */
+    public static final int BLOCK_SIZE = 25_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(UsageIndex.class);
     private static final int PAGE_EVENTS = 1000;
@@ -33,23 +36,27 @@ public final class UsageIndex implements AutoCloseable {
     /** In the background it rests this many times as long as it works, and so leaves the cores to the queries. */
     private static final int REST = 19;
 
-    /** Up to {@code limit} events that follow {@code after}. Only an empty page marks the end. */
-    public interface History {
-        List<Event> events(long after, int limit);
+    /** Some of the events that follow {@code after}: at most {@code limit}, and none only at the end. */
+    public interface Events {
+        List<Event> read(long after, int limit);
     }
 
     private final Path folder;
-    private final History history;
-    private final int blockEvents;
+    private final Events history;
+    private final Decisions decisions;
+    private final int blockSize;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
-    private @Nullable Blocks blocks;
-    private Usage.Bookmark indexed = Usage.Bookmark.START;
-    private boolean closed;
+    private @Nullable AccountTable table;
+    /** Kept until its last page is read, so that each page need not sum its edges again. */
+    private @Nullable Report unfinished;
 
-    public UsageIndex(Path folder, History history, int blockEvents) {
+    private volatile boolean closed;
+
+    public UsageIndex(Path folder, Events history, Decisions decisions, int blockSize) {
         this.folder = folder;
         this.history = history;
-        this.blockEvents = blockEvents;
+        this.decisions = decisions;
+        this.blockSize = blockSize;
     }
 
     /** Keeps up in the background, whenever the replica has caught up with its cell. */
@@ -58,108 +65,133 @@ public final class UsageIndex implements AutoCloseable {
     }
 
     /** Null if the blocks are still too far behind after that long. A later call goes on from there. */
-    public synchronized @Nullable Usage sum(Instant from, Instant to, Duration patience) throws IOException {
-        long deadline = System.nanoTime() + patience.toNanos();
-        while (!indexed.time().isAfter(to) && extend()) {
-            if (System.nanoTime() > deadline) {
-                return null;
-            }
-        }
+    public synchronized Usage.@Nullable Page page(UsageRange range, Duration patience) {
+        Report.Cursor cursor = range.cursor() == null ? null : Report.Cursor.parse(range.cursor());
+        long fromMs = ceilingMs(range.from());
+        long toMs = Math.max(fromMs, Math.min(ceilingMs(range.to()), cursor == null ? Long.MAX_VALUE : cursor.toMs()));
         try {
-            return sum(blocks(), from, to);
-        } catch (IOException damage) {
-            startAgain(blocks(), damage.toString());
+            Report report = unfinished;
+            if (cursor == null
+                    || report == null
+                    || report.from().timeMs() != fromMs
+                    || report.to().timeMs() != toMs) {
+                long deadline = System.nanoTime() + patience.toNanos();
+                Report.Totals to = totalsAt(toMs, deadline);
+                Report.Totals from = to == null ? null : totalsAt(fromMs, deadline);
+                if (to == null || from == null) {
+                    return null;
+                }
+                report = new Report(from, to);
+            }
+            Usage.Page page = report.page(range.by(), range.limit(), cursor);
+            unfinished = page.next() == null ? null : report;
+            return page;
+        } catch (UncheckedIOException damage) {
+            startAgain(damage.toString());
             return null;
         }
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         closed = true;
-        thread.shutdownNow();
+        synchronized (this) {
+            thread.shutdownNow();
+            closeTable();
+        }
     }
 
-    private Usage sum(Blocks all, Instant from, Instant to) throws IOException {
-        Usage total = new Usage(from, to);
-        for (int index = 0; index <= all.count(); index++) {
-            Instant start = index == 0 ? Instant.EPOCH : all.end(index - 1).time();
-            Blocks.End end = index < all.count() ? all.end(index) : new Blocks.End(Long.MAX_VALUE, Instant.MAX);
-            if (!start.isBefore(from) && end.time().isBefore(to)) {
-                all.read(index).rows().forEach(total::add);
-            } else if (start.isBefore(to) && !end.time().isBefore(from)) {
-                Usage edge = replay(
-                        index == 0 ? Usage.Bookmark.START : all.read(index - 1).end(), end.seq(), from, to);
-                if (index < all.count()) {
-                    edge.bookmark();
-                } else {
-                    edge.endHistory();
+    /** Adds the blocks that are missing before that time. Null if the deadline passes first. */
+    private Report.@Nullable Totals totalsAt(long timeMs, long deadlineNanos) {
+        do {
+            AccountTable accounts = table();
+            Meter.Mark start = accounts.lastBlockBefore(timeMs).end();
+            Meter meter = new Meter(
+                    start,
+                    start.seq() == 0
+                            ? null
+                            : (Event.Amend) event(start.topologySeq()).get(0),
+                    key -> accounts.account(AccountTable.name(key), start.seq()),
+                    decisions);
+            if (!fill(meter, timeMs)) {
+                return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
+            }
+            accounts.append(
+                    new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq())), meter.accounts());
+        } while (System.nanoTime() - deadlineNanos < 0);
+        return null;
+    }
+
+    /** Gives the meter the events before that time. True if it stops because they make a whole block. */
+    private boolean fill(Meter meter, long timeMs) {
+        long lastSeq = meter.mark().seq() + blockSize;
+        while (true) {
+            long after = meter.mark().seq();
+            List<Event> page = history.read(after, (int) Math.min(PAGE_EVENTS, lastSeq - after));
+            for (Event event : page) {
+                if (event.time().toEpochMilli() >= timeMs) {
+                    return false;
                 }
-                edge.allRows().forEach(total::add);
+                meter.add(event);
+                if (event.seq() == lastSeq || meter.accounts().size() >= blockSize) {
+                    return true;
+                }
+            }
+            if (page.isEmpty()) {
+                return false;
             }
         }
-        return total;
-    }
-
-    /** Adds one block, if the history has enough for it. With many leases it is longer, so that it stays small beside them. */
-    private synchronized boolean extend() throws IOException {
-        if (closed) {
-            return false;
-        }
-        Blocks all = blocks();
-        long last =
-                indexed.seq() + Math.max(blockEvents, 2L * indexed.holdings().size());
-        if (history.events(last - 1, 1).isEmpty()) {
-            return false;
-        }
-        Usage block = replay(indexed, last, Instant.EPOCH, Instant.MAX);
-        Usage.Bookmark end = block.bookmark();
-        all.append(new Blocks.Block(indexed.seq(), eventHash(last), block.allRows(), Binary.encode(end)));
-        indexed = end;
-        return true;
-    }
-
-    private Usage replay(Usage.Bookmark start, long lastSeq, Instant from, Instant to) {
-        Usage usage = new Usage(from, to);
-        if (start.seq() > 0) {
-            usage.resume(start, (Event.Amend)
-                    history.events(start.topologySeq() - 1, 1).get(0));
-        }
-        for (long after = start.seq(); after < lastSeq; ) {
-            List<Event> page = history.events(after, (int) Math.min(PAGE_EVENTS, lastSeq - after));
-            page.forEach(usage::add);
-            after = page.isEmpty() ? lastSeq : after + page.size();
-        }
-        return usage;
     }
 
     /** Opened late, since only a history that has caught up can tell whether the blocks are its own. */
-    private Blocks blocks() throws IOException {
-        if (blocks != null) {
-            return blocks;
+    private AccountTable table() {
+        if (closed) {
+            throw new IllegalStateException("The replica is stopping.");
         }
-        Blocks found = new Blocks(folder);
+        if (table != null) {
+            return table;
+        }
         try {
-            Blocks.Block last = found.count() == 0 ? null : found.read(found.count() - 1);
-            if (last == null || last.lastEventHash() == eventHash(last.end().seq())) {
-                indexed = last == null ? Usage.Bookmark.START : last.end();
-            } else {
-                startAgain(found, "the history has changed");
-            }
-        } catch (IOException damage) {
-            startAgain(found, damage.toString());
+            table = new AccountTable(folder, false);
+            AccountTable.Block last = table.lastBlockBefore(Long.MAX_VALUE);
+            return last.equals(AccountTable.Block.NONE)
+                            || last.lastEventHash() == eventHash(last.end().seq())
+                    ? table
+                    : startAgain("the history has changed");
+        } catch (UncheckedIOException missing) {
+            return startAgain(missing.toString());
+        } catch (RuntimeException unchecked) {
+            closeTable();
+            throw unchecked;
         }
-        blocks = found;
-        return found;
+    }
+
+    private AccountTable startAgain(String why) {
+        LOG.debug("Summing up usage from the start: {}", why);
+        closeTable();
+        table = new AccountTable(folder, true);
+        return table;
+    }
+
+    private void closeTable() {
+        unfinished = null;
+        if (table != null) {
+            table.close();
+            table = null;
+        }
+    }
+
+    private List<Event> event(long seq) {
+        return history.read(seq - 1, 1);
     }
 
     private int eventHash(long seq) {
-        return Arrays.hashCode(Binary.encode(history.events(seq - 1, 1)));
+        return Arrays.hashCode(Binary.encode(event(seq)));
     }
 
-    private void startAgain(Blocks all, String why) throws IOException {
-        LOG.info("Summing up usage again: {}", why);
-        indexed = Usage.Bookmark.START;
-        all.clear();
+    /** Events have whole milliseconds. */
+    private static long ceilingMs(Instant time) {
+        return time.isBefore(Instant.EPOCH) ? 0 : time.plusNanos(999_999).toEpochMilli();
     }
 
     private synchronized void schedule(BooleanSupplier caughtUp, long delayMs) {
@@ -168,14 +200,18 @@ public final class UsageIndex implements AutoCloseable {
         }
     }
 
-    /** Returns how long to rest. */
-    private long step(BooleanSupplier caughtUp) {
+    /** Adds a block if the history has enough for one. Returns how long to rest. */
+    private synchronized long step(BooleanSupplier caughtUp) {
         long start = System.nanoTime();
         try {
-            return caughtUp.getAsBoolean() && extend()
-                    ? REST * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start)
-                    : IDLE_PAUSE_MS;
-        } catch (IOException | RuntimeException fault) {
+            if (!caughtUp.getAsBoolean()
+                    || event(table().lastBlockBefore(Long.MAX_VALUE).end().seq() + blockSize)
+                            .isEmpty()) {
+                return IDLE_PAUSE_MS;
+            }
+            totalsAt(Long.MAX_VALUE, start);
+            return REST * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+        } catch (RuntimeException fault) {
             LOG.debug("Usage cannot be summed up now", fault); // A request would meet the same fault, and report it.
             return IDLE_PAUSE_MS;
         }

@@ -1,7 +1,13 @@
 package dev.tollgate.server.usage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.ledger.MemoryHistory;
+import dev.tollgate.ledger.usage.Account;
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Actual;
@@ -9,6 +15,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Placement;
@@ -22,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,81 +49,165 @@ class UsageIndexTest {
     private int eventsRead;
 
     @Test
-    void anyRangeHasTheSumsOfTheWholeHistoryAndReadsOnlyItsEdges() throws IOException {
+    void anyRangeHasTheSumsOfTheWholeHistoryAndReadsOnlyItsEdges() {
         Random random = new Random(2);
         try (UsageIndex index = index()) {
-            check(index, 0, 5000);
+            check(index, 0, 5000, 0);
             for (int round = 0; round < 200; round++) {
                 int from = random.nextInt(3200);
                 eventsRead = 0;
-                check(index, from, from + 1 + random.nextInt(round % 2 == 0 ? 10 : 2000));
+                check(index, from, from + 1 + random.nextInt(round % 2 == 0 ? 10 : 2000), round % 5);
                 assertThat(eventsRead).isLessThan(history.size() / 10);
             }
         }
     }
 
     @Test
-    void blocksOutlastARestartButNotDamageOrAnotherHistory() throws IOException {
-        check(index(), 0, 5000);
-        eventsRead = 0;
-        check(index(), 0, 5000);
-        assertThat(eventsRead).isLessThan(history.size() / 10);
-
-        history = history(3);
-        check(index(), 0, 5000);
-        for (int victim : List.of(0, 20, blocks().size() - 1)) {
-            Files.write(blocks().get(victim), new byte[] {31, -117, 8});
-            check(index(), 0, 5000);
-            Files.delete(blocks().get(victim));
-            check(index(), 0, 5000);
+    void coresCountWhileTheyAreHeld() {
+        Map<String, Instant> since = new HashMap<>();
+        Instant now = Instant.EPOCH;
+        double coreHours = 0;
+        for (Event event : history) {
+            now = event.time().isAfter(now) ? event.time() : now;
+            if (event instanceof Event.Admit admit) {
+                since.put(admit.id(), now);
+            } else if (event instanceof Event.Release release) {
+                coreHours += coreHoursFrom1000To2000(since.remove(release.id()), now);
+            }
+        }
+        coreHours += since.values().stream()
+                .mapToDouble(start -> coreHoursFrom1000To2000(start, at(5000)))
+                .sum();
+        try (UsageIndex index = index()) {
+            assertThat(
+                            index
+                                    .page(new UsageRange(at(1000), at(2000), List.of(Grouping.TENANT), 0, null), AMPLE)
+                                    .rows()
+                                    .stream()
+                                    .mapToDouble(UsageRow::coreHours)
+                                    .sum())
+                    .isPositive()
+                    .isCloseTo(coreHours, within(1e-9));
         }
     }
 
     @Test
-    void anIndexThatIsFarBehindSaysSoAndGoesOn() throws IOException {
-        try (UsageIndex index = index()) {
-            assertThat(index.sum(at(0), at(5000), Duration.ZERO)).isNull();
-            assertThat(blocks()).hasSize(1);
-            check(index, 0, 5000);
+    void blocksOutlastARestartButNotDamageOrAnotherHistory() throws IOException {
+        Files.write(folder.resolve("25000-1.sums"), new byte[] {31, -117, 8}); // The last release's.
+        checkAfterRestart();
+        checkAfterRestart();
+        assertThat(eventsRead).isLessThan(history.size() / 10);
+
+        history = history(3);
+        checkAfterRestart();
+        for (String victim : List.of(".sst", "CURRENT", ".log")) {
+            checkAfterRestart();
+            try (Stream<Path> files = Files.list(folder)) {
+                Path file = files.filter(each -> each.toString().endsWith(victim))
+                        .findFirst()
+                        .orElseThrow();
+                byte[] bytes = Files.size(file) == 0 ? new byte[100] : Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+            checkAfterRestart();
         }
     }
 
-    private void check(UsageIndex index, int from, int to) throws IOException {
-        Usage whole = new Usage(at(from), at(to));
-        history.forEach(whole::add);
-        whole.endHistory();
-        Usage sum = index.sum(at(from), at(to), AMPLE);
-        sum = sum == null ? index.sum(at(from), at(to), AMPLE) : sum;
-        assertThat(sorted(sum))
-                .as("from %d to %d", from, to)
-                .usingRecursiveComparison()
-                .withEqualsForType(
-                        (a, b) -> Objects.equals(a, b) || (a != null && b != null && Math.abs(a - b) < 1e-9),
-                        Double.class)
-                .isEqualTo(sorted(whole));
+    @Test
+    void anIndexThatIsFarBehindSaysSoAndGoesOn() {
+        try (UsageIndex index = index()) {
+            assertThat(index.page(range(0, 5000, 0, null), Duration.ZERO)).isNull();
+            assertThat(eventsRead).isLessThan(2 * BLOCK);
+            check(index, 0, 5000, 0);
+        }
+    }
+
+    @Test
+    void aCursorOutlastsItsLeaderAndABadOneIsNamed() {
+        String cursor;
+        List<UsageRow> rows = new ArrayList<>();
+        try (UsageIndex index = index()) {
+            Usage.Page first = index.page(range(0, 2000, 2, null), AMPLE);
+            rows.addAll(first.rows());
+            cursor = first.next();
+        }
+        try (UsageIndex index = index()) {
+            rows.addAll(index.page(range(0, 3000, 1000, cursor), AMPLE).rows());
+            assertThat(sorted(rows))
+                    .isEqualTo(sorted(index.page(range(0, 2000, 0, null), AMPLE).rows()));
+            for (String bad : List.of("", "1", "1.", "x.AAAAAAA", "1.fwAAAAA", "1.AH__")) {
+                assertThatThrownBy(() -> index.page(range(0, 2000, 2, bad), AMPLE), bad)
+                        .isInstanceOf(InvalidInputException.class);
+            }
+        }
+    }
+
+    private void checkAfterRestart() {
+        eventsRead = 0;
+        try (UsageIndex index = index()) {
+            check(index, 0, 5000, 0);
+        }
+    }
+
+    private void check(UsageIndex index, int from, int to, int limit) {
+        Map<Account.Key, Account> earlier = accountsAt(from);
+        List<UsageRow> expected = accountsAt(to).entrySet().stream()
+                .map(each -> each.getValue()
+                        .since(
+                                earlier.getOrDefault(each.getKey(), new Account()),
+                                each.getKey(),
+                                at(from).toEpochMilli(),
+                                at(to).toEpochMilli()))
+                .filter(Objects::nonNull)
+                .toList();
+        Usage.Page page = index.page(range(from, to, limit, null), AMPLE);
+        page = page == null ? index.page(range(from, to, limit, null), AMPLE) : page;
+        List<UsageRow> rows = new ArrayList<>(page.rows());
+        while (page.next() != null) {
+            assertThat(page.rows()).hasSizeLessThanOrEqualTo(limit);
+            page = index.page(range(from, to, limit, page.next()), AMPLE);
+            rows.addAll(page.rows());
+        }
+        assertThat(sorted(rows)).as("from %d to %d", from, to).isEqualTo(sorted(expected));
+    }
+
+    /** In one stretch, with no blocks. */
+    private Map<Account.Key, Account> accountsAt(int seconds) {
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        history.stream().takeWhile(event -> event.time().isBefore(at(seconds))).forEach(meter::add);
+        return meter.accounts();
+    }
+
+    private static double coreHoursFrom1000To2000(Instant start, Instant end) {
+        long seconds = Math.min(end.getEpochSecond(), at(2000).getEpochSecond())
+                - Math.max(start.getEpochSecond(), at(1000).getEpochSecond());
+        return 4 * Math.max(0, seconds) / 3600.0;
+    }
+
+    private static UsageRange range(int from, int to, int limit, String cursor) {
+        return new UsageRange(at(from), at(to), List.of(Grouping.values()), limit, cursor);
     }
 
     private UsageIndex index() {
+        MemoryHistory decisions = new MemoryHistory();
+        history.forEach(decisions::append);
         return new UsageIndex(
                 folder,
                 (after, limit) -> {
-                    List<Event> page = history.stream().skip(after).limit(limit).toList();
+                    List<Event> page = history.stream()
+                            .skip(after)
+                            .limit(Math.min(limit, 7))
+                            .toList();
                     eventsRead += page.size();
                     return page;
                 },
+                decisions,
                 BLOCK);
     }
 
-    private List<Path> blocks() throws IOException {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.sorted(Comparator.comparingLong(
-                            file -> Long.parseLong(file.getFileName().toString().split("-", -1)[0])))
-                    .toList();
-        }
-    }
-
-    private static List<UsageRow> sorted(Usage usage) {
-        return usage.allRows().stream()
+    private static List<UsageRow> sorted(List<UsageRow> rows) {
+        return rows.stream()
                 .sorted(Comparator.comparing(row -> row.by() + row.tenant() + row.place()))
                 .toList();
     }
@@ -128,7 +220,7 @@ class UsageIndexTest {
         for (int seq = 1; seq <= 3020; seq++) {
             Instant time = at(seq + random.nextInt(-3, 3));
             Query query = Query.of("q" + seq, 60, List.of(Input.of(List.of("a"), 8, 4)))
-                    .withTenant("t" + random.nextInt(3));
+                    .withTenant("é".repeat(1 + random.nextInt(3)));
             if (seq % 700 == 1) {
                 List<Site> sites =
                         List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8));

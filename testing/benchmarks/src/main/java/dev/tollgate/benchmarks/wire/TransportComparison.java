@@ -3,6 +3,7 @@ package dev.tollgate.benchmarks.wire;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.server.routing.Envelope;
 import java.lang.management.ManagementFactory;
@@ -28,7 +29,8 @@ public final class TransportComparison {
     public static void main(String[] args) throws Exception {
         List<Envelope> submits = new ArrayList<>();
         for (Admitted admitted : Admitted.of("day")) {
-            submits.add(new Envelope.Ask(0, submits.size(), new Request.Submit(admitted.query(), 10_000), null, null));
+            submits.add(new Envelope.Ask(
+                    0, submits.size(), new Request.Submit(admitted.query(), 10_000), null, null, FeatureLevel.LATEST));
         }
         Map<String, Line.Maker> makers = new LinkedHashMap<>();
         makers.put("mesh", Line::mesh);

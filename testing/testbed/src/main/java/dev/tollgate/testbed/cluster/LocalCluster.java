@@ -15,8 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +70,14 @@ public final class LocalCluster implements AutoCloseable {
     /** Makes room for the cell that {@code cell add} gave this answer for, which the next {@link #start} starts. */
     public void join(TopologyView answer) throws IOException, InterruptedException {
         Setup.extend(folder, before -> before.joining(answer));
+    }
+
+    /** Keeps {@link #start} from starting the cell's replicas again. */
+    public void noteFenced(String cell) throws IOException, InterruptedException {
+        folder.locked(() -> {
+            ClusterFolder.replace(folder.planFile(), Setup.readPlan(folder).fencing(cell));
+            return true;
+        });
     }
 
     /** The cluster that a folder holds, running or not. Processes started through it outlive this JVM. */
@@ -123,7 +135,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Starts whatever is not running, but for a cell that has been replaced, and returns once every node reaches a leader in every cell. While the WAN has
+     * Starts whatever is not running, but for a cell that is fenced, and returns once every node reaches a leader in every cell. While the WAN has
      * cuts that may never be, so it then waits only until the nodes listen.
      */
     public void start(Consumer<String> progress) throws IOException, InterruptedException {
@@ -142,8 +154,24 @@ public final class LocalCluster implements AutoCloseable {
                 startup.await(nodes().workers(), "be counted by an agent", readiness::admits);
                 long toldNanos = System.nanoTime() + (nodes().workers().isEmpty() ? 0 : HEALTH_SPREADS.toNanos());
                 // One node waits out the elections, since each that is asked searches for the leaders until they end.
-                startup.await(wanted.subList(0, 1), "find the leaders", readiness::admits);
-                startup.await(wanted, "reach every cell", readiness::admits);
+                // A fence that was not made through this folder is known only to the other cells.
+                Set<Node> shutOut = ConcurrentHashMap.newKeySet();
+                Function<Node, CompletableFuture<Boolean>> ready = node -> readiness
+                        .admits(node)
+                        .thenCompose(admits -> admits || !node.role().equals("replica")
+                                ? CompletableFuture.completedFuture(admits)
+                                : readiness.isFenced(node, wanted).thenApply(isFenced -> {
+                                    if (isFenced) {
+                                        shutOut.add(node);
+                                    }
+                                    return isFenced;
+                                }));
+                startup.await(wanted.subList(0, 1), "find the leaders", ready);
+                startup.await(wanted, "reach every cell", ready);
+                for (Node replica : shutOut) {
+                    noteFenced(replica.cell());
+                    stop(replica.name());
+                }
                 TimeUnit.NANOSECONDS.sleep(toldNanos - System.nanoTime());
             }
             startup.succeed();

@@ -130,6 +130,22 @@ record Plan(
                 replicaSites);
     }
 
+    Plan fencing(String cell) {
+        return new Plan(
+                id,
+                founding,
+                latest,
+                agents,
+                workers,
+                scale,
+                wan,
+                basePort,
+                exposure,
+                added.fencing(cell),
+                firstPorts,
+                replicaSites);
+    }
+
     Plan with(ReplicaSites moved) {
         return new Plan(
                 id, founding, latest, agents, workers, scale, wan, basePort, exposure, added, firstPorts, moved);

@@ -3,11 +3,14 @@ package dev.tollgate.testbed.cluster;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.TopologyView;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes whether they work, by requests that leave no record. */
@@ -32,6 +35,19 @@ final class Readiness {
                 .thenCompose(health -> health.statusCode() == 200 && node.serves()
                         ? get(node, "/v1/capacity").thenApply(Readiness::everyCellLeads)
                         : CompletableFuture.completedFuture(health.statusCode() == 200))
+                .exceptionally(fault -> false);
+    }
+
+    /** Whether a replica of another cell says that this one's is fenced. */
+    CompletableFuture<Boolean> isFenced(Node replica, List<Node> nodes) {
+        return nodes.stream()
+                .filter(other -> other.role().equals("replica") && !Objects.equals(other.cell(), replica.cell()))
+                .findFirst()
+                .map(other -> get(other, "/v1/topology")
+                        .thenApply(view -> Json.parseReply(view.body(), TopologyView.class)
+                                .fencedCells()
+                                .contains(replica.cell())))
+                .orElse(CompletableFuture.completedFuture(false))
                 .exceptionally(fault -> false);
     }
 

@@ -9,6 +9,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What {@code cell add} has changed since a cluster was founded.
@@ -51,5 +52,11 @@ public record AddedCells(List<ClusterConfig> foundings, List<String> fencedCells
     public ClusterConfig amend(ClusterConfig latest, Topology edited) {
         ClusterConfig amended = new Amendment(latest.foundedAt(FeatureLevel.LATEST), fencedCells).edit(edited);
         return amended.topology().equals(latest.topology()) ? latest : amended;
+    }
+
+    public AddedCells fencing(String cell) {
+        return new AddedCells(
+                foundings,
+                Stream.concat(fencedCells.stream(), Stream.of(cell)).distinct().toList());
     }
 }

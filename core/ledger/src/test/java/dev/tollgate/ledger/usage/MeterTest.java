@@ -1,11 +1,8 @@
-package dev.tollgate.analysis.usage;
+package dev.tollgate.ledger.usage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tollgate.ledger.usage.Grouping;
-import dev.tollgate.ledger.usage.Usage;
-import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
@@ -16,15 +13,16 @@ import dev.tollgate.model.Link;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
-class UsageTest {
+class MeterTest {
     private static final List<Event> HISTORY = List.of(
             new Event.Amend(1, hour(0), ClusterConfig.found(topology(0.25))),
             admit("q1", "red", 1, 8 * 0.25 + 8 * 0.5),
@@ -75,13 +73,23 @@ class UsageTest {
     }
 
     @Test
-    void aTenantsNameStaysText() throws IOException {
-        List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
-                .map(name -> new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null))
-                .toList();
-        assertThat(UsageText.csv(rows))
-                .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");
-        assertThat(UsageText.table(Grouping.TENANT, rows)).hasLineCount(5).doesNotContain("\033");
+    void theRowsOfTwoCellsAddUp() {
+        Usage both = usage(0, 2);
+        usage(2, 6).rows(Grouping.TENANT).forEach(both::add);
+        assertThat(both.rows(Grouping.TENANT)).isEqualTo(usage(0, 6).rows(Grouping.TENANT));
+    }
+
+    @Test
+    void aQuotaThatIsReportedAsALinkIsIgnored() {
+        Topology sites = topology(1);
+        Topology limited =
+                new Topology(sites.sites(), sites.links(), List.of(new TenantLimit("eng>data", 5.0, null, null)));
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(limited)));
+        meter.add(HISTORY.get(1));
+        meter.add(new Event.Release(
+                3, hour(2), "q1", Lease.State.COMPLETED, new Actual(null, null, Map.of("cores:eng>data", 1L))));
+        assertThat(meter.accounts().values()).isNotEmpty().allMatch(account -> account.measuredGb.count() == 0);
     }
 
     private static double total(int from, int to, Grouping by, ToDoubleFunction<UsageRow> figure) {
@@ -89,10 +97,22 @@ class UsageTest {
     }
 
     private static Usage usage(int from, int to) {
-        Usage usage = new Usage(hour(from), hour(to));
-        HISTORY.forEach(usage::add);
-        usage.endHistory();
+        Map<Account.Key, Account> earlier = accountsAt(from);
+        Usage usage = new Usage();
+        accountsAt(to)
+                .forEach((key, account) -> Optional.ofNullable(account.since(
+                                earlier.getOrDefault(key, new Account()),
+                                key,
+                                hour(from).toEpochMilli(),
+                                hour(to).toEpochMilli()))
+                        .ifPresent(usage::add));
         return usage;
+    }
+
+    private static Map<Account.Key, Account> accountsAt(int hour) {
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        HISTORY.stream().filter(event -> event.time().isBefore(hour(hour))).forEach(meter::add);
+        return meter.accounts();
     }
 
     private static Event admit(String id, String tenant, int hour, double usd) {

@@ -1,0 +1,192 @@
+package dev.tollgate.ledger.usage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Decisions;
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Books a stretch of one cell's history to accounts, and holds only those that it touches. A decision, with its whole
+ * bill, counts when it was made, and cores count while they were held. So the reports of adjoining ranges add up.
+ */
+public final class Meter {
+    /**
+     * A place in a history.
+     *
+     * @param timeMs the latest so far. Time never goes back here: an event counts no earlier than the one before it.
+     * @param topologySeq the last event that gave a topology
+     */
+    public record Mark(long seq, long timeMs, long topologySeq) {
+        public static final Mark START = new Mark(0, 0, 0);
+    }
+
+    private record Holding(String tenant, Map<String, Long> millicores) {
+        static Holding of(Query query, Placement placement) {
+            return new Holding(query.tenant(), placement.reserved().millicores());
+        }
+    }
+
+    private final Function<Account.Key, Account> earlier;
+    private final Decisions decisions;
+    private final Map<Account.Key, Account> accounts = new HashMap<>();
+    /** Spares a short query the look-up of its admission. */
+    private final Map<String, Holding> admittedHere = new HashMap<>();
+    /** It gives the links' prices of the time. */
+    private @Nullable Estate estate;
+
+    private Mark mark;
+
+    /**
+     * @param topology the event that {@code start} names
+     * @param earlier gives a copy of an account as it was at {@code start}
+     */
+    public Meter(
+            Mark start, Event.@Nullable Amend topology, Function<Account.Key, Account> earlier, Decisions decisions) {
+        this.earlier = earlier;
+        this.decisions = decisions;
+        mark = start;
+        estate = topology == null ? null : new Estate(topology.charter());
+    }
+
+    public Mark mark() {
+        return mark;
+    }
+
+    /** Those that the stretch has changed. */
+    public Map<Account.Key, Account> accounts() {
+        return accounts;
+    }
+
+    /** Takes the next event. */
+    public void add(Event event) {
+        mark = new Mark(
+                event.seq(),
+                Math.max(mark.timeMs, event.time().toEpochMilli()),
+                event instanceof Event.Amend ? event.seq() : mark.topologySeq);
+        if (event instanceof Event.Amend amend) {
+            estate = new Estate(amend.charter());
+        } else if (event instanceof Event.Admit admit) {
+            admit(admit.query(), admit.decision().placement());
+        } else if (event instanceof Event.Reject reject && reject.query() != null) {
+            refuse(reject.query().tenant(), reject.decision());
+        } else if (event instanceof Event.Release release) {
+            release(release.id(), release.actual());
+        }
+    }
+
+    private void admit(Query query, Placement placement) {
+        String tenant = query.tenant();
+        Holding holding = Holding.of(query, placement);
+        admittedHere.put(query.id(), holding);
+        hold(holding, 1);
+        tenant(tenant).admit();
+        placement.reserved().millicores().keySet().forEach(site -> atPlace(tenant, site, Account::admit));
+        placement.reserved().kbps().keySet().forEach(link -> atPlace(tenant, link, Account::admit));
+        bill(tenant, gbByLink(query, placement), placement.usd());
+    }
+
+    private void release(String id, @Nullable Actual actual) {
+        Holding holding = admittedHere.containsKey(id) ? admittedHere.remove(id) : lookUp(id);
+        hold(holding, -1);
+        if (actual != null) {
+            tenant(holding.tenant()).report(actual.coreS(), actual.gb());
+            requireNonNullElse(actual.linkBytes(), Map.<String, Long>of())
+                    .forEach((link, bytes) -> measure(holding.tenant(), link, bytes));
+        }
+    }
+
+    private Holding lookUp(String id) {
+        Decided admitted = requireNonNull(decisions.find(id), "a release came with no admission");
+        return Holding.of(requireNonNull(admitted.query()), ((Decision.Admission) admitted.decision()).placement());
+    }
+
+    private void hold(Holding holding, int sign) {
+        holding.millicores().forEach((site, millicores) -> {
+            Consumer<Account> hold = account -> account.hold(sign * millicores, mark.timeMs);
+            hold.accept(tenant(holding.tenant()));
+            atPlace(holding.tenant(), site, hold);
+        });
+    }
+
+    /** The recorded bill is shared out, since a price may have changed between the plan and its record. */
+    private void bill(String tenant, Map<Resource, Double> gbByLink, double usd) {
+        double listed = gbByLink.entrySet().stream()
+                .mapToDouble(entry -> entry.getValue() * entry.getKey().usdPerGb())
+                .sum();
+        gbByLink.forEach((link, gb) -> {
+            double share = listed > 0 ? gb * link.usdPerGb() / listed : 1.0 / gbByLink.size();
+            onLink(tenant, link, account -> account.transfer(gb, share * usd));
+        });
+    }
+
+    /** The holder gave the name, so it may be of no link. */
+    private void measure(String tenant, String link, long bytes) {
+        Estate known = requireNonNull(estate);
+        int index = known.resourceIndex(link);
+        if (index != Estate.NONE && known.resource(index).kind() == Resource.Kind.LINK) {
+            onLink(tenant, known.resource(index), account -> account.measure(bytes));
+        }
+    }
+
+    private void onLink(String tenant, Resource link, Consumer<Account> change) {
+        change.accept(tenant(tenant));
+        atPlace(tenant, link.name(), change);
+        atPlace(tenant, requireNonNull(estate).site(link.from()).name(), change);
+    }
+
+    private Map<Resource, Double> gbByLink(Query query, Placement placement) {
+        Map<Resource, Double> gbByLink = new HashMap<>();
+        for (Placement.Part part : placement.parts()) {
+            Input input = query.inputs().get(part.input());
+            carry(part.route(), part.share() * input.gb(), gbByLink);
+            carry(part.resultRoute(), part.share() * input.outputGb(), gbByLink);
+        }
+        return gbByLink;
+    }
+
+    private void carry(List<String> route, double gb, Map<Resource, Double> gbByLink) {
+        Estate known = requireNonNull(estate, "a history starts with a topology");
+        for (int hop = 1; hop < route.size() && gb > 0; hop++) {
+            int link = known.resourceIndex(Resource.linkName(route.get(hop - 1), route.get(hop)));
+            gbByLink.merge(known.resource(link), gb, Double::sum);
+        }
+    }
+
+    private void refuse(String tenant, Decision.Rejection rejection) {
+        tenant(tenant).refuse(rejection.reason());
+        rejection.blockedBy().stream()
+                .map(Decision.Blocker::resource)
+                .filter(resource -> !resource.contains(":")) // A quota is no place.
+                .distinct()
+                .forEach(place -> atPlace(tenant, place, account -> account.refuse(rejection.reason())));
+    }
+
+    private Account tenant(String tenant) {
+        return account(Grouping.TENANT, tenant, null);
+    }
+
+    private void atPlace(String tenant, String place, Consumer<Account> change) {
+        boolean link = place.contains(">");
+        change.accept(account(link ? Grouping.LINK : Grouping.SITE, null, place));
+        change.accept(account(link ? Grouping.TENANT_LINK : Grouping.TENANT_SITE, tenant, place));
+    }
+
+    private Account account(Grouping by, @Nullable String tenant, @Nullable String place) {
+        return accounts.computeIfAbsent(new Account.Key(by, tenant, place), earlier);
+    }
+}

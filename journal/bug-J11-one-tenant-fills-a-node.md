@@ -1,0 +1,11 @@
+# One tenant's connections shut out the others
+
+Status: fixed
+
+Found by a reading of the code. One tenant could hold all 20,000 connections, or all the memory for bodies.
+
+**Cause.** Both were first come, first served.
+
+**Fix.** Bodies and answers are shared by the rule of `FairShare`. When connections run short, whoever has most loses the one that it used longest ago. Connections that have shown no token count as one holder. Without tokens all callers are one, since nothing tells them apart.
+
+**Test.** `ClientConnectionsTest`, `RequestBodyTest`. Its first case has not been run again yet.

@@ -1,0 +1,11 @@
+# A crowd at /v1/home cost another tenant its lease
+
+Status: fixed
+
+Found by a tester that was a model. 2,000 clients asked `/v1/home`, and another tenant's renewals took over 10 s.
+
+**Cause.** Each call sent its own sync, whose answer carries the whole configuration on the renewals' connection.
+
+**Fix.** All syncs of a cell share rounds, so a node has one under way. Reports have a connection of their own.
+
+**Test.** `TopologyTest.aCrowdAtHomeSharesItsQuestions`. Its first case has not been run again yet.

@@ -1,0 +1,11 @@
+# activity counted listed tenants as unlisted
+
+Status: fixed
+
+Found by a tester that was a model. With 500 listed tenants active, the first unlisted one was `(others)`.
+
+**Cause.** `Activity.hasRoomFor` counted all tenants.
+
+**Fix.** It counts only the unlisted.
+
+**Test.** `ActivityTest.listedTenantsTakeNoPlaceOfAnUnlistedOne`. Its first case has not been run again yet.

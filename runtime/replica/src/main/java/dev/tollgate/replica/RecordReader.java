@@ -1,0 +1,85 @@
+package dev.tollgate.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Monotonic;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads settled records for the leader. Their owners take turns, so one that asks for many large ones delays only itself. */
+final class RecordReader implements AutoCloseable {
+    private static final int MOST_FOR_ONE_OWNER = 100_000;
+    private static final long STALE_MS = 5000;
+    private static final Logger LOG = LoggerFactory.getLogger(RecordReader.class);
+
+    private record Task(String owner, Runnable reading, Runnable refusal, long askedAtMs) {}
+
+    private final FairShare places = FairShare.givingOneTenant(MOST_FOR_ONE_OWNER);
+    private final Executor thread;
+    private final LongSupplier millis;
+    private volatile boolean closed;
+
+    /** The owner whose turn it is comes first. */
+    private final Map<String, Deque<Task>> waiting = new LinkedHashMap<>();
+
+    RecordReader() {
+        this(
+                new ThreadPoolExecutor(
+                        0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Threads.named("read-records")),
+                Monotonic::millis);
+    }
+
+    RecordReader(Executor thread, LongSupplier millis) {
+        this.thread = thread;
+        this.millis = millis;
+    }
+
+    /** Runs one of the two. */
+    void read(String owner, Runnable reading, Runnable refusal) {
+        if (!places.tryTake(owner, 1)) {
+            refusal.run();
+            return;
+        }
+        synchronized (this) {
+            waiting.computeIfAbsent(owner, first -> new ArrayDeque<>())
+                    .add(new Task(owner, reading, refusal, millis.getAsLong()));
+        }
+        thread.execute(this::readNext);
+    }
+
+    private void readNext() {
+        Task task = next();
+        places.giveBack(task.owner, 1);
+        try {
+            (closed || millis.getAsLong() - task.askedAtMs > STALE_MS ? task.refusal : task.reading).run();
+        } catch (RuntimeException fault) {
+            LOG.warn("A record cannot be read: {}", fault.toString());
+            task.refusal.run();
+        }
+    }
+
+    private synchronized Task next() {
+        String owner = waiting.keySet().iterator().next();
+        Deque<Task> tasks = requireNonNull(waiting.remove(owner));
+        if (tasks.size() > 1) {
+            waiting.put(owner, tasks);
+        }
+        return tasks.remove();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** The latest configuration and fences that this node has learnt from the cells. Any thread may call it. */
+final class KnownConfig {
+    private final Switchboard switchboard;
+    private final Set<String> fencedCells = ConcurrentHashMap.newKeySet();
+    private volatile Estate estate;
+
+    KnownConfig(Switchboard switchboard, ClusterConfig founding) {
+        this.switchboard = switchboard;
+        estate = new Estate(founding);
+    }
+
+    Estate estate() {
+        return estate;
+    }
+
+    List<String> fencedCells() {
+        return fencedCells.stream().sorted().toList();
+    }
+
+    boolean fenced(int cell) {
+        return fencedCells.contains(switchboard.nameOf(cell));
+    }
+
+    IntStream standingCells() {
+        return IntStream.range(0, estate.cellCount()).filter(cell -> !fenced(cell));
+    }
+
+    /** The first that is not fenced. */
+    int amendingCell() {
+        return standingCells().findFirst().orElse(0);
+    }
+
+    /** Whether a sync of the cell would change what is known, by what its leader last said. */
+    boolean isBehind(int cell) {
+        Envelope.InForce said = switchboard.inForceAt(cell);
+        long known = estate.charter().version();
+        return said != null
+                && !fenced(cell)
+                && (said.version() > known
+                        || said.fences() > fencedCells.size()
+                        || (said.version() < known && hasLastWord(cell)));
+    }
+
+    /** {@code before} is what was known when the cell was asked. */
+    void learn(int cell, Answer answer, Estate before) {
+        if (answer instanceof Answer.Synced synced) {
+            fencedCells.addAll(synced.fencedCells());
+            adopt(cell, synced.charter(), before);
+        } else if (answer instanceof Answer.Reported reported) {
+            reported.report().fencedCells().stream()
+                    .filter(fenced -> fenced < estate.cellCount())
+                    .forEach(fenced -> fencedCells.add(switchboard.nameOf(fenced)));
+        } else if (answer instanceof Answer.Gone) {
+            fencedCells.add(switchboard.nameOf(cell));
+        }
+    }
+
+    /** Versions can be lost, with a fenced cell or in a restore. An answer that was overtaken must not pass for that. */
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void adopt(int from, ClusterConfig config, Estate before) {
+        ClusterConfig known = estate.charter();
+        boolean replaces = estate == before && hasLastWord(from) && !config.equals(known);
+        if (replaces || (config.version() > known.version() && !fenced(from))) {
+            switchboard.useCells(config.cells());
+            estate = new Estate(config);
+            if (!config.topology().tenants().equals(known.topology().tenants())) {
+                switchboard.tenantsChanged();
+            }
+        }
+    }
+
+    private boolean hasLastWord(int cell) {
+        return cell == amendingCell()
+                && !fenced(cell)
+                && Amendment.authorOf(estate.charter().version()) <= cell;
+    }
+}

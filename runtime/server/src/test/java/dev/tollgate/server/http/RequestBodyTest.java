@@ -1,0 +1,35 @@
+package dev.tollgate.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RequestBodyTest {
+    private final Room.Kinds rooms =
+            new Room.Kinds(new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
+
+    @Test
+    void oneTenantsStalledBodiesLeaveRoomForAnothers() {
+        List<RequestBody> stalled = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    while (stalled.size() < 100) {
+                        stalled.add(arrived("hog", 100));
+                    }
+                })
+                .isInstanceOf(HttpRefusal.class);
+        assertThat(stalled).hasSize(80);
+        assertThat(arrived("polite", 500).take()).hasSize(500);
+        stalled.forEach(RequestBody::free);
+        assertThat(arrived("hog", 7000).take()).hasSize(7000);
+    }
+
+    private RequestBody arrived(String caller, int bytes) {
+        RequestBody body = new RequestBody(Limits.QUERY_BYTES, rooms, caller);
+        body.add(Buffer.buffer(new byte[bytes]));
+        return body;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tollgate.analysis.usage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.UsageRow;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class UsageTextTest {
+    @Test
+    void aTenantsNameStaysText() throws IOException {
+        List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
+                .map(name -> new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null))
+                .toList();
+        assertThat(UsageText.csv(rows))
+                .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");
+        assertThat(UsageText.table(Grouping.TENANT, rows)).hasLineCount(5).doesNotContain("\033");
+    }
+}
