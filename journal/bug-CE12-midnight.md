@@ -12,6 +12,6 @@ Found by a tester that was a model, on real processes.
 
 **Test.** `BudgetDaysTest.yesterdaysBillsAreGoneAtMidnight`, and `butNotWhileAnotherCellMayStillBillYesterday`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** Its script holds on real processes.
 
 While a cell is silent the minute still applies.

@@ -12,6 +12,6 @@ Found by a model, with `replay`.
 
 **Test.** `LearnedPricingTest.aTenantThatOverstatesItsValuesLeavesTheOtherWhatItDoesNotUse`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** Its script, which uses `replay`, holds.
 
 **Cost.** A tenant whose high values are true loses about 5% of its queries in such an overload. [Waiting](waiting.md#the-third-design) has the trials.

@@ -12,6 +12,6 @@ Found by a model, with `replay`.
 
 **Test.** `WaitingTest.aNewcomerGetsAnEarlyTurnAmongManyBacklogs`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** Its script, which uses `replay`, holds.
 
 [Waiting](waiting.md#the-third-design) has the trials.

@@ -6,12 +6,12 @@ With round trips of 600 ms or more and no fault, a query whose loan had first to
 
 Found by a reading of the tests' history.
 
-**Cause.** A booking had 1.5 s for its loans, whether or not their owners answered.
+**Cause.** A booking that ran out of time was always blamed on something that did not answer.
 
-**Fix.** A booking that lacks only loans from cells that answer is planned again until 4.5 s after `max_wait_s` (`TimeoutPolicy.awaitLateLoans`).
+**Fix.** One that lacks only loans from cells that answer gets a retryable `no_capacity`, which says so and moves no price (`Refusals.lateLoan`). With a `max_wait_s` it is admitted when the loan comes.
 
-**Test.** `LateNewsTest.aLoanThatMustFirstBeRecalledFromAfarIsWaitedFor`. `ScenariosTest.theyGrabItWhileLoansAreLateToo` has a real floor again, in place of 0%.
+**Test.** `LateNewsTest.aLoanThatMustFirstBeRecalledFromAfarIsNotCalledUnreachable`. `ScenariosTest.theyGrabItWhileLoansAreLateToo` has floors of 10% and 50%, in place of 0%.
 
 **Run again.** Its first case was not run again on real processes.
 
-**Cost.** Such a decision comes up to 5 s after `max_wait_s`, where the manual gave 2 s for all. With news a second late no loan can come in 2 s, so one of the two had to give.
+A query that may not wait is still refused. We first waited 4.5 s for such loans, which admitted it. But that broke the promise of a decision within 2 s of `max_wait_s`, and with news a second late no loan can come in that time. So we took it out again: a client that would rather wait can say so.

@@ -12,6 +12,6 @@ Found by a tester that was a model, on real processes.
 
 **Test.** `MovesTest.whatALostCellSpentStaysSpentUntilTheDayIsOver`, `TenantPromisesKept` on every seed, and the audit's `Bills`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** `faults lost-spender` takes its steps on real processes, and passes.
 
 **Cost.** If the fenced cell owned the budget, its tenant can pay for no transfer until the period ends, or the operator removes the budget. [Rebuilding loans](loan-states.md) has the options that lost.

@@ -12,6 +12,6 @@ Found by a tester that was a model, on real processes.
 
 **Test.** `AbsentCellTest.theOwnerOfAnIdleQuotaKeepsAShareWhenItIsCutOff`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** `faults cut-quota` takes its steps on real processes, and passes.
 
 **Judgement.** With three cells the share is small. We kept it so. The manual promised each survivor half of the quota when the owner is lost, and two halves leave nothing, so a larger share would break that promise to mend this one. A tenant that runs at the owner keeps what it has needed lately. Having both needs survivors that lend to each other, which is a second loan protocol, and was not built. [Rebuilding loans](loan-states.md) has the options that lost.

@@ -12,4 +12,4 @@ Found by a tester that was a model, on real processes.
 
 **Test.** `FencesTest.aFencedCellsLongLeaseStrandsOfAQuotaOnlyWhatItHolds`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** The tester's script holds on real processes. Its set-up now waits for 98 of the 100 cores to be lent, since the owner [keeps two](bug-L8-owner-has-no-share.md).

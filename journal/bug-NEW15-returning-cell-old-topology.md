@@ -8,7 +8,7 @@ Found by a tester that was a model, on real processes.
 
 **Cause.** Gossip names the version at once, but brings it only a round trip later.
 
-**Fix.** A leader that hears of a later version plans nothing until it has it, for at most 1.5 s (`Peers.behindUntil`).
+**Fix.** A leader that hears of a later version plans nothing until it has it, for at most 1 s (`Peers.behindUntil`). That comes out of a query's 1.5 s, so it is still decided within 2 s.
 
 **Test.** `LateNewsTest.aCellThatHasHeardOfALaterTopologyDecidesByThat`.
 

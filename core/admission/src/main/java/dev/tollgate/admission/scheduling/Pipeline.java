@@ -288,10 +288,9 @@ public final class Pipeline implements Booking.Listener {
 
     private void timeOut(Booking booking, Decision.@Nullable Rejection cause) {
         if (booking.open) {
-            if (earmarks.lacksOnlyLoans(booking)) {
-                timeouts.awaitLateLoans(booking.attempt);
-            }
-            fallThrough(booking.attempt, cause != null ? cause : Refusals.timedOut(booking));
+            Decision.Rejection silent = Refusals.timedOut(booking);
+            boolean onlyLate = earmarks.lacksOnlyLoans(booking) && !stalls.doubts(silent);
+            fallThrough(booking.attempt, cause != null ? cause : onlyLate ? Refusals.lateLoan(booking) : silent);
         }
     }
 

@@ -126,6 +126,12 @@ final class Refusals {
         return new Decision.Rejection(booking.admission.id(), Reasons.UNREACHABLE, true, null, List.of(), message);
     }
 
+    /** It names no blocker, since the room may be idle, and its price must not rise. */
+    static Decision.Rejection lateLoan(Booking booking) {
+        String message = "The room is with another cell, and did not get here in time. Try again, or set max_wait_s.";
+        return new Decision.Rejection(booking.admission.id(), Reasons.NO_CAPACITY, true, null, List.of(), message);
+    }
+
     /** A change of topology got into the log before the admission. */
     static Decision.Rejection overtaken(Booking booking) {
         String message = "The estate changed while the query was placed. Try again, or set max_wait_s.";

@@ -3,6 +3,7 @@ package dev.tollgate.admission.scheduling;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Peers;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
@@ -31,15 +32,13 @@ public final class TimeoutPolicy {
     /** The longest that a query tries its luck before room is held for it. */
     private static final long LONGEST_LUCK = 60 * Timeline.SECOND;
 
-    /** The one wait that outlasts the budget, since a refusal would blame a cell that answers. */
-    private static final long LONGEST_LOAN_WAIT = 3 * SECURING_TIME;
-
     private static final int MAX_FAILED_PLANS = 4;
 
     private final Timeline time;
     private final ResourceStates states;
     private final Silences silences;
     private final Calendar calendar;
+    private final Peers peers;
     private final long settledAt;
 
     TimeoutPolicy(LeaderContext context) {
@@ -47,12 +46,13 @@ public final class TimeoutPolicy {
         states = context.states();
         silences = context.silences();
         calendar = context.calendar();
+        peers = context.peers();
         settledAt = states.ledger().liveLeases() > 0 ? time.now() + SETTLING : Timeline.LONG_AGO;
     }
 
-    /** Time in the leader's queue is not the query's fault, and is not taken from it. */
+    /** Time in the leader's queue is not the query's fault, and is not taken from it. A wait for a later topology is. */
     long deadlineOf(Attempt attempt) {
-        return Math.max(attempt.waitsUntil, time.now()) + SECURING_TIME;
+        return Math.max(attempt.waitsUntil, time.now() - peers.waitedSince(attempt.arrivedAt)) + SECURING_TIME;
     }
 
     /** For the booking that is being made. A query that stood in line past its deadline still has time for one probe. */
@@ -63,11 +63,6 @@ public final class TimeoutPolicy {
 
     boolean mayPlanAgain(Attempt attempt) {
         return attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline;
-    }
-
-    /** A loan from a cell that answers is only late, as when it must first be recalled from afar. */
-    void awaitLateLoans(Attempt attempt) {
-        attempt.deadline = Math.max(attempt.deadline, attempt.waitsUntil + LONGEST_LOAN_WAIT);
     }
 
     /** Held room costs others, so a query first tries its luck for a fifth of the time that it may wait. */

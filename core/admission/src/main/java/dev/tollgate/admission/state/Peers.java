@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** The other cells, and which cells are fenced. */
 public final class Peers {
     /** A round trip and a commit take less. A cell that cannot be sent the version, as one that is not heard, must go on. */
-    private static final long LONGEST_CATCH_UP = 1500 * Timeline.MILLISECOND;
+    private static final long LONGEST_CATCH_UP = Timeline.SECOND;
 
     private final ResourceStates states;
     private final Timeline time;
@@ -107,6 +107,11 @@ public final class Peers {
             latestVersion = version;
             catchUpUntil = time.now() + LONGEST_CATCH_UP;
         }
+    }
+
+    /** The most of the time since then that can have gone on catching up. */
+    public long waitedSince(long since) {
+        return since < catchUpUntil ? LONGEST_CATCH_UP : 0;
     }
 
     /** Until when nothing is to be planned, since another cell has a later topology. */

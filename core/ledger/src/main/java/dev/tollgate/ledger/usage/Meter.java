@@ -81,7 +81,7 @@ public final class Meter {
         if (event instanceof Event.Amend amend) {
             estate = new Estate(amend.charter());
         } else if (event instanceof Event.Admit admit) {
-            admit(admit.query(), admit.decision().placement());
+            admit(admit.query(), admit.decision().placement(), admit.billedUsd());
         } else if (event instanceof Event.Reject reject && reject.query() != null) {
             refuse(reject.query().tenant(), reject.decision());
         } else if (event instanceof Event.Release release) {
@@ -89,7 +89,7 @@ public final class Meter {
         }
     }
 
-    private void admit(Query query, Placement placement) {
+    private void admit(Query query, Placement placement, double usd) {
         String tenant = query.tenant();
         Holding holding = Holding.of(query, placement);
         admittedHere.put(query.id(), holding);
@@ -97,7 +97,12 @@ public final class Meter {
         tenant(tenant).admit();
         placement.reserved().millicores().keySet().forEach(site -> atPlace(tenant, site, Account::admit));
         placement.reserved().kbps().keySet().forEach(link -> atPlace(tenant, link, Account::admit));
-        bill(tenant, gbByLink(query, placement), placement.usd());
+        Map<Resource, Double> gbByLink = gbByLink(query, placement);
+        if (usd < placement.usd()) {
+            // The query that it replaces has been counted for the rest.
+            gbByLink.replaceAll((link, gb) -> gb * usd / placement.usd());
+        }
+        bill(tenant, gbByLink, usd);
     }
 
     private void release(String id, @Nullable Actual actual) {

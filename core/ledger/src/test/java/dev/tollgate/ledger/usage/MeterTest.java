@@ -1,6 +1,8 @@
 package dev.tollgate.ledger.usage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.model.Actual;
@@ -70,6 +72,22 @@ class MeterTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aReplacementAddsOnlyWhatWasNotPaidAlready() {
+        Event.Admit first = (Event.Admit) HISTORY.get(1);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        meter.add(HISTORY.get(0));
+        meter.add(first);
+        meter.add(new Event.Admit(3, hour(2), "q2", query("q2", "red"), first.decision(), 4.5));
+        Usage usage = new Usage();
+        meter.accounts()
+                .forEach((key, account) ->
+                        usage.add(requireNonNull(account.since(new Account(), key, 0, hour(3).toEpochMilli()))));
+        assertThat(usage.rows(Grouping.TENANT))
+                .extracting(UsageRow::usd, UsageRow::gb)
+                .containsExactly(tuple(7.5, 20.0));
     }
 
     @Test

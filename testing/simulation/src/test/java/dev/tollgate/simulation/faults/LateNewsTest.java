@@ -12,6 +12,7 @@ import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.simulation.ThreeContinents;
 import java.util.ArrayList;
@@ -48,13 +49,17 @@ class LateNewsTest {
     }
 
     @Test
-    void aLoanThatMustFirstBeRecalledFromAfarIsWaitedFor() {
+    void aLoanThatMustFirstBeRecalledFromAfarIsNotCalledUnreachable() {
         Regions regions = new Regions(ThreeContinents.TOPOLOGY.links().stream()
                 .map(link -> link.rttMs() < 50 ? link : new Link(link.a(), link.b(), 10, 0.05, 800))
                 .toList());
         assertThat(regions.fits(regions.pinned(EU, "na1", 1))).isTrue();
         regions.stage.runFor(3);
-        assertThat(regions.reasonFor(regions.pinned(AP, "na1", 320))).isEqualTo("admitted");
+        long sentAt = regions.stage.scheduler.now();
+        assertThat(regions.reasonFor(regions.pinned(AP, "na1", 320))).isEqualTo(Reasons.NO_CAPACITY);
+        assertThat(regions.stage.scheduler.now() - sentAt).isLessThanOrEqualTo(2 * Scheduler.SECOND);
+        assertThat(regions.reasonFor(regions.pinned(AP, "na1", 320).withMaxWaitS(3)))
+                .isEqualTo("admitted");
     }
 
     /** What is said to be in use of the site, beyond what is of its pools, would come out of the guarantee. */

@@ -38,9 +38,9 @@ class ScenariosTest {
         assertThat(reserved).allSatisfy(kbps -> assertThat(kbps).isBetween(CHEAP_KBPS * 9 / 10, CHEAP_KBPS));
     }
 
-    /** A loan then takes over 2 s, and is waited for. */
+    /** A loan then takes over 2 s, which only a query that may wait can afford. The others get what was lent ahead. */
     @ParameterizedTest
-    @CsvSource({"0, 50, 50", "0, 600, 50", "10, 50, 90", "10, 600, 90"})
+    @CsvSource({"0, 50, 10", "0, 600, 50", "10, 50, 90", "10, 600, 90"})
     void theyGrabItWhileLoansAreLateToo(double maxWaitS, int queries, int leastPercent) {
         for (long seed = 1; seed <= 2; seed++) {
             Stage stage = new Stage(12, seed);
