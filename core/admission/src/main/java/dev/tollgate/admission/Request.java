@@ -35,6 +35,10 @@ public sealed interface Request {
     @JsonTypeName("Renew")
     record Renew(String id) implements Request, OfId {}
 
+    /** Of feature level 2. Answered with {@link Answer.Pending} if the query still waited when it came. */
+    @JsonTypeName("Resume")
+    record Resume(String id, String holder, long timeoutMs) implements Request, OfId {}
+
     @JsonTypeName("Complete")
     record Complete(String id, @Nullable Actual actual) implements Request, OfId {}
 
@@ -65,7 +69,7 @@ public sealed interface Request {
     @JsonTypeName("ReadActivity")
     record ReadActivity(Instant from, @Nullable String tenant) implements Request {}
 
-    /** The query that an ID was decided for. */
+    /** The query that an ID was decided for, or that waits under it. The leader knows only the latter. */
     @JsonTypeName("ReadQuery")
     record ReadQuery(String id) implements Request {}
 

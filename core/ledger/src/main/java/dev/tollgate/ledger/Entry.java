@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Reject.class, name = "reject"),
     @JsonSubTypes.Type(value = Entry.Read.class, name = "read"),
     @JsonSubTypes.Type(value = Entry.Renew.class, name = "renew"),
+    @JsonSubTypes.Type(value = Entry.Resume.class, name = "resume"),
     @JsonSubTypes.Type(value = Entry.Complete.class, name = "complete"),
     @JsonSubTypes.Type(value = Entry.Cancel.class, name = "cancel"),
     @JsonSubTypes.Type(value = Entry.Tick.class, name = "tick"),
@@ -71,6 +72,9 @@ public sealed interface Entry {
     record Read(String id) implements Entry {}
 
     record Renew(String id) implements Entry {}
+
+    /** Renews a lease, and makes this holder its only one. It is of feature level 2. */
+    record Resume(String id, String holder) implements Entry {}
 
     record Complete(String id, @Nullable Actual actual) implements Entry {}
 

@@ -18,6 +18,7 @@ final class Leases {
         private long deadlineMs;
         long pinnedMs;
         boolean onShare;
+        private Snapshot.@Nullable Resumption resumption;
 
         @Nullable
         Claims someShares;
@@ -39,7 +40,8 @@ final class Leases {
         }
 
         Snapshot.HeldLease stored() {
-            return new Snapshot.HeldLease(id, claims, lengthMs, deadlineMs, pinnedMs, onShare, someShares, transfer);
+            return new Snapshot.HeldLease(
+                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer);
         }
     }
 
@@ -55,6 +57,7 @@ final class Leases {
             Held held = new Held(stored.id(), stored.claims(), stored.lengthMs());
             held.pinnedMs = stored.pinnedMs();
             held.onShare = stored.onShare();
+            held.resumption = stored.resumption();
             held.someShares = stored.someShares();
             held.transfer = stored.transfer();
             byId.put(held.id, held);
@@ -87,6 +90,18 @@ final class Leases {
         schedule(held, fullDeadline(held));
     }
 
+    /**
+     * No promise reaches past the deadline, and earlier holders learn from each later answer that it promises them nothing.
+     *
+     * @param hadHolder whether its submitter said that it would run the query itself
+     */
+    void resume(Held held, String holder, boolean hadHolder) {
+        Snapshot.Resumption last = held.resumption;
+        if (last == null || !last.holder().equals(holder)) {
+            held.resumption = new Snapshot.Resumption(holder, last != null || hadHolder ? held.deadlineMs : clockMs);
+        }
+    }
+
     void pin(Held held, long untilMs) {
         held.pinnedMs = Math.max(held.pinnedMs, Math.min(untilMs, held.deadlineMs));
     }
@@ -114,7 +129,11 @@ final class Leases {
     Lease view(Held held) {
         long safeMs =
                 (long) (Math.max(0, held.deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - Ledger.HOLDER_CLOCK_ERROR));
-        return new Lease(Lease.State.HELD, safeMs / 1000.0);
+        Snapshot.Resumption last = held.resumption;
+        Lease.Resumed resumed = last == null
+                ? null
+                : new Lease.Resumed(last.holder(), Math.max(0, last.aloneAtMs() - clockMs) / 1000.0);
+        return new Lease(Lease.State.HELD, safeMs / 1000.0, List.of(), resumed);
     }
 
     List<Snapshot.HeldLease> stored() {

@@ -8,6 +8,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -153,6 +154,8 @@ public final class Ledger {
             return read(read.id());
         } else if (entry instanceof Entry.Renew renew) {
             return renew(renew.id());
+        } else if (entry instanceof Entry.Resume resume) {
+            return resume(resume.id(), resume.holder());
         } else if (entry instanceof Entry.Complete complete) {
             replaced.heardOf(complete.id());
             return end(complete.id(), Lease.State.COMPLETED, complete.actual());
@@ -323,6 +326,16 @@ public final class Ledger {
             changed.add(held.stored());
         }
         return read(id);
+    }
+
+    private Outcome resume(String id, String holder) {
+        Leases.Held held = live(id);
+        if (held != null) {
+            leases.resume(
+                    held, holder, Holder.isNamed(requireNonNull(decided(held).query())));
+            changed.add(held.stored());
+        }
+        return renew(id);
     }
 
     private Outcome pin(String id, long untilMs) {

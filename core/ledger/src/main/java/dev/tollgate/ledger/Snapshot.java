@@ -50,6 +50,7 @@ public record Snapshot(
      *
      * @param pinnedMs the lease time until which the owners of all that it borrows have agreed to leave that out
      * @param onShare whether all its borrowed quotas rest on their standing shares
+     * @param resumption null unless it has been taken over
      * @param someShares if only some do, its claims on those
      * @param transfer null if it has no bill, or was admitted below level 2
      */
@@ -60,6 +61,7 @@ public record Snapshot(
             long deadlineMs,
             long pinnedMs,
             boolean onShare,
+            @Nullable Resumption resumption,
             @Nullable Claims someShares,
             @Nullable Transfer transfer) {
         /** For one of its borrowed quotas. */
@@ -72,6 +74,9 @@ public record Snapshot(
             return onShare ? claims : requireNonNullElse(someShares, Claims.NONE);
         }
     }
+
+    /** Who has last taken a lease over, and the lease time by which no earlier holder is promised any of it. */
+    public record Resumption(String holder, long aloneAtMs) {}
 
     /**
      * A lease that has ended, but whose holder may not have heard of its replacement.

@@ -5,18 +5,32 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a record that changes. A holder may rely on {@code remainingS}, counted from when it asked.
  *
  * @param down the sites and links of a held placement that do not answer
+ * @param resumed null unless it is held, and has been taken over
  */
 public record Lease(
         State state,
         double remainingS,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down,
+        @Nullable Resumed resumed) {
+    /**
+     * Who has last taken the lease over. Any other holder must stop, and may rely on this answer for nothing.
+     *
+     * @param waitS how long an earlier holder may still be running. The new one starts once an answer says 0.
+     */
+    public record Resumed(String holder, double waitS) {}
+
     public Lease {
         down = List.copyOf(requireNonNullElse(down, List.of()));
+    }
+
+    public Lease(State state, double remainingS, List<String> down) {
+        this(state, remainingS, down, null);
     }
 
     public Lease(State state, double remainingS) {

@@ -72,7 +72,7 @@ final class Inquiries implements AutoCloseable {
         } else if (request instanceof Request.ReadActivity read) {
             afterSync(lists, reply, () -> new Answer.Day(consensus.activity().view(read.from(), read.tenant())));
         } else if (request instanceof Request.ReadQuery read) {
-            afterSync(queries, reply, () -> {
+            after(ask(read), queries, reply, Answer.Unknown.class, notWaiting -> {
                 Decided decided = consensus.history().find(read.id());
                 return decided == null || decided.query() == null
                         ? new Answer.Unknown(read.id())

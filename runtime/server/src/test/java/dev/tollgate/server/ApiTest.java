@@ -109,7 +109,8 @@ class ApiTest {
                 .isEmpty();
         assertThat(listed("state=waiting&reason=no_capacity")).containsExactly("l5@fra");
         assertThat(iad.get("/v1/queries/l4@iad/query").at("/inputs/0/cores")).isEqualTo("700.0");
-        assertThat(iad.get("/v1/queries/l5@fra/query").status()).isEqualTo(404);
+        assertThat(iad.get("/v1/queries/l5@fra/query").at("/max_wait_s")).isEqualTo("99.0");
+        assertThat(iad.get("/v1/queries/l6@fra/query").status()).isEqualTo(404);
         Reply day = iad.get("/v1/activity?tenant=listed");
         assertThat(day.at("/tenants/0/millicores")).isEqualTo("74000");
         assertThat(day.json().at("/tenants/0/refused").toString()).isEqualTo("{\"never_fits\":1,\"no_capacity\":1}");

@@ -99,6 +99,10 @@ public final class Leader {
             queries.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
         } else if (request instanceof Request.Renew renew) {
             queries.renew(renew.id(), reply);
+        } else if (request instanceof Request.Resume resume) {
+            queries.resume(resume, reply);
+        } else if (request instanceof Request.ReadQuery read) {
+            queries.readUndecided(read.id(), reply);
         } else if (request instanceof Request.Get get) {
             queries.act(new Entry.Read(get.id()), get.id(), reply);
         } else if (request instanceof Request.Cancel cancel) {

@@ -152,7 +152,7 @@ public final class Promises {
 
     /** Whoever would be promised nothing does better to ask again. Only a long lease's end is too far off to wait for. */
     private Answer answer(Waiter waiter, QueryRecord record) {
-        boolean renews = waiter.request instanceof Request.Renew;
+        boolean renews = waiter.request instanceof Request.Renew || waiter.request instanceof Request.Resume;
         if (!record.held()) {
             return renews ? new Answer.Conflict(record) : new Answer.Recorded(record);
         }
@@ -188,7 +188,9 @@ public final class Promises {
     private QueryRecord limited(QueryRecord record, double safeS) {
         Decision.Admission admission = (Decision.Admission) record.decision();
         double remainingS = Math.min(remainingS(record), Math.floor(safeS * 1000) / 1000);
-        return new QueryRecord(admission, new Lease(Lease.State.HELD, remainingS, down.in(admission.placement())));
+        Lease.Resumed resumed = requireNonNull(record.lease()).resumed();
+        return new QueryRecord(
+                admission, new Lease(Lease.State.HELD, remainingS, down.in(admission.placement()), resumed));
     }
 
     private HeldLease leaseOf(QueryRecord held) {

@@ -1,6 +1,7 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.scheduling.Pipeline;
 import dev.tollgate.admission.scheduling.Takeovers;
@@ -13,6 +14,7 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -95,13 +97,32 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     public void renew(String id, Consumer<Answer> reply) {
-        ask(
-                new Entry.Renew(id),
-                id,
-                reply,
-                found -> found.record().held()
-                        ? new Answer.Recorded(found.record())
-                        : new Answer.Conflict(found.record()));
+        ask(new Entry.Renew(id), id, reply, QueryHandler::renewed);
+    }
+
+    /** The caller keeps a waiting query's place in line, as its submitter would, and asks again once that is decided. */
+    public void resume(Request.Resume resume, Consumer<Answer> reply) {
+        String id = resume.id();
+        Attempt attempt = undecided.get(id);
+        if (!context.states().estate().hasLevel(FeatureLevel.TWO)) {
+            reply.accept(Answer.RESUME_AWAITS_UPGRADE);
+        } else if (attempt != null && !attempt.admissionProposed()) {
+            join(
+                    attempt,
+                    attempt.query,
+                    resume.timeoutMs(),
+                    answer -> reply.accept(answer instanceof Answer.Recorded ? new Answer.Pending(id) : answer));
+        } else {
+            ask(new Entry.Resume(id, resume.holder()), id, reply, QueryHandler::renewed);
+        }
+    }
+
+    /** Answers {@link Answer.Unknown} unless a query waits under the ID. */
+    public void readUndecided(String id, Consumer<Answer> reply) {
+        context.proposals().add(new Entry.Barrier(), reply, outcome -> {
+            Attempt attempt = undecided.get(id);
+            return attempt == null ? new Answer.Unknown(id) : new Answer.Asked(attempt.query);
+        });
     }
 
     public void quote(Query query, Consumer<Answer> reply) {
@@ -274,6 +295,10 @@ public final class QueryHandler implements Pipeline.Listener {
         }
         memory.remove(attempt);
         answerAll(attempt, answer);
+    }
+
+    private static Answer renewed(Outcome.Found found) {
+        return found.record().held() ? new Answer.Recorded(found.record()) : new Answer.Conflict(found.record());
     }
 
     private static void answerAll(Attempt attempt, Answer answer) {

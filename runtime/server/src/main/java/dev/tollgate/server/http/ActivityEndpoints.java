@@ -110,7 +110,7 @@ final class ActivityEndpoints {
                 found -> found instanceof Answer.Asked asked
                         ? Response.ok(asked.query())
                         : found instanceof Answer.Unknown
-                                ? Response.problem(404, "id", "has no decided query. It may still be waiting.")
+                                ? Response.problem(404, "id", "has no query, decided or waiting.")
                                 : Response.of(found));
     }
 

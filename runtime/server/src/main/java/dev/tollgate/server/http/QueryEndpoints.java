@@ -12,6 +12,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -27,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 final class QueryEndpoints {
     /** The body of a completion. */
     record Completion(@Nullable Actual actual) {}
+
+    /** The body of a resumption. */
+    record Resumption(String holder) {
+        Resumption {
+            if (holder == null || !holder.matches("[!-~]{1,64}")) {
+                throw new InvalidInputException("holder", "must be a new name of 1 to 64 printable ASCII characters.");
+            }
+        }
+    }
 
     private static final Response TOO_MANY =
             Response.of(new Answer.Overloaded("This tenant has its share of such operations open at this node."));
@@ -51,6 +61,7 @@ final class QueryEndpoints {
                 endpoint("PUT", "/v1/queries/{id}", this::submit),
                 endpoint("GET", "/v1/queries/{id}", exchange -> runBare(exchange, GET)),
                 endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
+                endpoint("POST", "/v1/queries/{id}/resume", this::resume),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
                 endpoint("POST", "/v1/queries/{id}/cancel", exchange -> runBare(exchange, CANCEL)),
                 endpoint("POST", "/v1/quote", this::quote),
@@ -132,6 +143,19 @@ final class QueryEndpoints {
         Actual actual =
                 empty ? null : Json.parse(exchange.body(), Completion.class).actual();
         run(exchange, COMPLETE, null, actual);
+    }
+
+    /** A leader of the last release could not read the request. */
+    private void resume(HttpExchange exchange) {
+        String id = QueryId.check(exchange.variable());
+        exchange.caller().checkOwns(id);
+        String holder = Json.parse(exchange.body(), Resumption.class).holder();
+        Deadline deadline = exchange.deadline();
+        if (cluster.estate().hasLevel(FeatureLevel.TWO)) {
+            askHome(id, new Request.Resume(id, holder, deadline.remainingMs()), deadline, exchange::respond);
+        } else {
+            exchange.respond(Response.of(Answer.RESUME_AWAITS_UPGRADE));
+        }
     }
 
     private void quote(HttpExchange exchange) {

@@ -1,0 +1,39 @@
+package dev.tollgate.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Lease;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResumeTest {
+    /** The lease lasts 100 s. A step is a number of seconds, a renewal, or the name of a holder that resumes it. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        it waits for what was promised       | true  | 30 b             | b | 70.25
+        a renewal before it counts           | true  | 30 renew b       | b | 100.25
+        a renewal after it does not          | true  | 30 b 20 renew    | b | 50.25
+        nor does a repeat                    | true  | 30 b 20 b        | b | 50.25
+        the lease outlasts the wait          | true  | 30 b 71          | b | 0
+        nobody held one that was only sent   | false | 30 b             | b | 0
+        but its first holder is waited for   | false | b 10 c           | c | 90.25
+        a late repeat waits for the next one | true  | b 50 c 60 renew b | b | 100.25
+        """)
+    void aNewHolderStartsOnlyOnceNoEarlierOneIsPromisedAnything(
+            String name, boolean named, String steps, String holder, double waitS) {
+        TwoCells cells = new TwoCells(FeatureLevel.TWO);
+        Entry.Admit admit = TwoCells.admit("q", "fra", 1, 100, null, 0);
+        cells.apply(named ? new Entry.Admit(Holder.named(admit.query(), "a"), admit.decision()) : admit);
+        for (String step : steps.split(" ", -1)) {
+            if (step.matches("\\d+")) {
+                cells.pass(Integer.parseInt(step));
+            } else {
+                cells.apply(step.equals("renew") ? new Entry.Renew("q") : new Entry.Resume("q", step));
+            }
+        }
+        Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("q"));
+        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed(holder, waitS));
+    }
+}
