@@ -85,13 +85,14 @@ final class ClusterAccess {
         if (trusted != null && !Files.isRegularFile(trusted)) {
             throw new NoSuchFileException(trusted.toString());
         }
-        String token = tokenFile != null ? Files.readString(tokenFile) : System.getenv("TOLLGATE_TOKEN");
-        return ClientOptions.of(Target.urls(targets()))
+        String token = tokenFile != null ? null : System.getenv("TOLLGATE_TOKEN");
+        ClientOptions options = ClientOptions.of(Target.urls(targets()))
                 .withToken(
                         token == null || token.isBlank()
                                 ? null
                                 : token.replace("\uFEFF", "").strip())
                 .withAuthority(trusted)
                 .withPatience(Duration.ofMillis((long) (patienceS * 1000)));
+        return tokenFile == null ? options : options.withTokenFile(tokenFile);
     }
 }

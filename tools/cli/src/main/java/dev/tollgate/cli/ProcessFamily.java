@@ -1,37 +1,92 @@
 package dev.tollgate.cli;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A process and its descendants. One that has been seen stays in the family when its parent dies. */
+/**
+ * A process and its descendants. One that has been seen stays in the family when its parent dies. On Linux, so does one
+ * that was never seen, such as a daemon: each inherits the family's mark as its limit on file locks, which the kernel
+ * does not enforce, and which neither a new session nor a cleared environment changes.
+ */
 final class ProcessFamily {
     private static final long POLL_MS = 20;
 
-    private final Set<ProcessHandle> members = new LinkedHashSet<>();
+    /** Another user's process cannot be killed, and one that waits for a disk is slow to die. */
+    private static final Duration LONGEST_DYING = Duration.ofSeconds(5);
 
-    ProcessFamily(ProcessHandle head) {
+    private final Set<ProcessHandle> members = new LinkedHashSet<>();
+    private final String markedLimit;
+
+    ProcessFamily(long mark) {
+        markedLimit = " " + mark + " ";
+    }
+
+    static long newMark() {
+        return new SecureRandom().nextLong(1L << 40, 1L << 60);
+    }
+
+    void add(ProcessHandle head) {
         members.add(head);
     }
 
     void refresh() {
-        members.removeIf(member -> !member.isAlive());
+        members.removeIf(ProcessFamily::hasEnded);
         List<ProcessHandle> heads = members.stream()
                 .filter(member -> member.parent().filter(members::contains).isEmpty())
                 .toList();
-        heads.forEach(head -> head.descendants().forEach(members::add));
+        heads.forEach(head -> head.descendants().filter(one -> !hasEnded(one)).forEach(members::add));
     }
 
-    /** Sends SIGTERM, and SIGKILL to whoever is left after the grace. */
-    void stop(Duration grace) throws InterruptedException {
-        long deadline = System.nanoTime() + grace.toNanos();
+    /** Looks at every process of the machine. */
+    boolean anyLives() {
+        ProcessHandle.allProcesses()
+                .filter(process -> read(process, "limits").contains(markedLimit))
+                .forEach(members::add);
         refresh();
-        members.forEach(ProcessHandle::destroy);
-        while (!members.isEmpty() && System.nanoTime() - deadline < 0) {
+        return !members.isEmpty();
+    }
+
+    /** Sends SIGTERM, and SIGKILL to whoever is left after the grace. Returns whether all are gone. */
+    boolean stop(Duration grace) throws InterruptedException {
+        long killAt = System.nanoTime() + grace.toNanos();
+        if (anyLives()) {
+            members.forEach(ProcessHandle::destroy);
+        }
+        while (!members.isEmpty() && System.nanoTime() - killAt < 0) {
             Thread.sleep(POLL_MS);
             refresh();
         }
-        members.forEach(ProcessHandle::destroyForcibly);
+        // A process can fork and end between a listing and the look at it, so one empty listing proves nothing.
+        for (int empty = 0; empty < 2; empty = anyLives() ? 0 : empty + 1) {
+            members.forEach(ProcessHandle::destroyForcibly);
+            if (!members.isEmpty()) {
+                if (System.nanoTime() - killAt > LONGEST_DYING.toNanos()) {
+                    return false;
+                }
+                Thread.sleep(POLL_MS);
+            }
+        }
+        return true;
+    }
+
+    /** Java takes a zombie for alive, and where nothing reaps orphans it stays one. */
+    static boolean hasEnded(ProcessHandle process) {
+        String status = read(process, "status");
+        return !process.isAlive() || (status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
+    }
+
+    private static String read(ProcessHandle process, String file) {
+        try {
+            return Files.readString(Path.of("/proc", Long.toString(process.pid()), file), StandardCharsets.ISO_8859_1);
+        } catch (IOException goneOrNotLinux) {
+            return "";
+        }
     }
 }

@@ -8,6 +8,8 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -16,19 +18,28 @@ final class Watchdog implements AutoCloseable {
     private static final long POLL_MS = 50;
     private static final int POLLS_PER_LISTING = 10;
     private static final long GRACE_MS = 1000;
+    private static final String WATCH = "watch ";
+
+    /** Whatever stops or kills the process group of {@code run} must not reach it. macOS has no setsid. */
+    private static final String IN_OWN_GROUP =
+            "command -v setsid >/dev/null && exec setsid \"$@\"; exec perl -e 'setpgrp; exec @ARGV' \"$@\"";
 
     private final Process process;
-    private final PrintStream deadlines;
+    private final PrintStream orders;
     private long toldMs;
 
     private Watchdog(Process process) {
         this.process = process;
-        deadlines = new PrintStream(process.getOutputStream(), true, StandardCharsets.UTF_8);
+        orders = new PrintStream(process.getOutputStream(), true, StandardCharsets.UTF_8);
     }
 
     /** Returns once it runs, so that a command that is started afterwards is watched from its first moment. */
-    static Watchdog start() throws IOException {
+    static Watchdog start(long mark, JobFolder folder) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
+                        "/bin/sh",
+                        "-c",
+                        IN_OWN_GROUP,
+                        "watchdog",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx32m",
                         "-XX:+UseSerialGC",
@@ -36,28 +47,37 @@ final class Watchdog implements AutoCloseable {
                         "-XX:-UsePerfData",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Watchdog.class.getName())
+                        Watchdog.class.getName(),
+                        Long.toString(mark),
+                        folder.path().toString())
                 .redirectError(Redirect.DISCARD);
         builder.environment().keySet().removeIf(name -> name.matches(".*JAVA(_TOOL)?_OPTIONS"));
         Process started = builder.start();
-        if (started.getInputStream().read() < 0) {
-            throw new IOException("The process that watches the command has ended as it started.");
+        for (int letter = 0; letter != '\n'; ) {
+            letter = started.getInputStream().read();
+            if (letter < 0) {
+                throw new IOException("The process that watches the command has ended as it started.");
+            }
         }
         return new Watchdog(started);
     }
 
-    void watch(Process command, Duration left) {
-        deadlines.println(command.pid());
-        deadlines.println(nowMs() + left.toMillis());
+    void watch(Process command) {
+        orders.println(WATCH + command.pid());
     }
 
-    /** Lets the command live for this long from now. */
-    void allow(Duration left) {
-        long untilMs = nowMs() + left.toMillis();
+    /** Lets the command live for this long from {@code fromMs}, which was read from {@link #nowMs} before the time left. */
+    void allow(long fromMs, Duration left) {
+        long untilMs = fromMs + left.toMillis();
         if (untilMs - toldMs > POLL_MS || toldMs == 0) {
-            deadlines.println(untilMs);
+            orders.println(untilMs);
             toldMs = untilMs;
         }
+    }
+
+    /** It says so before it sends any signal. */
+    boolean hasStoppedTheCommand() throws IOException {
+        return process.getInputStream().available() > 0;
     }
 
     @Override
@@ -65,35 +85,47 @@ final class Watchdog implements AutoCloseable {
         process.destroyForcibly();
     }
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
-        BufferedReader orders = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        System.out.println("ready");
-        ProcessHandle command =
-                ProcessHandle.of(Long.parseLong(orders.readLine())).orElseThrow();
-        AtomicLong untilMs = new AtomicLong(Long.parseLong(orders.readLine()));
+    public static void main(String[] arguments) throws InterruptedException {
+        ProcessFamily family = new ProcessFamily(Long.parseLong(arguments[0]));
+        Queue<Long> heads = new ConcurrentLinkedQueue<>();
+        AtomicLong untilMs = new AtomicLong(Long.MAX_VALUE);
         AtomicBoolean orphaned = new AtomicBoolean();
         Thread reader = new Thread(() -> {
             try {
-                orders.lines().forEach(line -> untilMs.set(Long.parseLong(line)));
+                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                        .lines()
+                        .forEach(line -> {
+                            if (line.startsWith(WATCH)) {
+                                heads.add(Long.parseLong(line.substring(WATCH.length())));
+                            } else {
+                                untilMs.set(Long.parseLong(line));
+                            }
+                        });
             } finally {
                 orphaned.set(true);
             }
         });
         reader.setDaemon(true);
         reader.start();
-        ProcessFamily family = new ProcessFamily(command);
-        int turn = 0;
-        do {
-            if (turn++ % POLLS_PER_LISTING == 0) {
+        System.out.println("ready");
+        boolean due = false;
+        for (int turn = 0; !due; turn++) {
+            Thread.sleep(POLL_MS);
+            due = orphaned.get() || nowMs() + 2 * POLL_MS >= untilMs.get();
+            while (!heads.isEmpty()) {
+                ProcessHandle.of(heads.remove()).ifPresent(family::add);
+            }
+            if (turn % POLLS_PER_LISTING == 0) {
                 family.refresh();
             }
-            Thread.sleep(POLL_MS);
-        } while (!orphaned.get() && nowMs() < untilMs.get());
-        family.stop(Duration.ofMillis(Math.min(GRACE_MS, untilMs.get() - nowMs())));
+        }
+        System.out.println("stopping");
+        new JobFolder(Path.of(arguments[1])).close();
+        family.stop(Duration.ofMillis(Math.min(GRACE_MS, untilMs.get() - POLL_MS - nowMs())));
     }
 
     /** On Linux, macOS and Windows all processes of a machine share this clock. */
-    private static long nowMs() {
+    static long nowMs() {
         return System.nanoTime() / 1_000_000;
     }
 }

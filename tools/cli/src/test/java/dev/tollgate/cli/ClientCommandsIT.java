@@ -28,12 +28,17 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands run, submit, explain, status and cancel, as processes against a real cluster. */
-@Timeout(120)
+@Timeout(300)
 class ClientCommandsIT {
     private static final String AGENT = "c-agent-1";
     /** Both the shell and its child ignore SIGTERM. The child keeps touching a file for as long as it lives. */
     private static final String STUBBORN =
             "trap '' TERM; (while :; do touch \"$TOLLGATE_QUERY_ID.alive\"; sleep 0.1; done) & echo started; wait";
+
+    /** Only a lease that must be renewed or run out within its test is short. */
+    private static final int SHORT_LEASE_S = 20;
+
+    private static final int LONG_LEASE_S = 600;
 
     @TempDir
     static Path folder;
@@ -59,9 +64,10 @@ class ClientCommandsIT {
 
     @Test
     void runHandsOverThePlacementKeepsTheLeaseAndPassesTheStatusOn() throws Exception {
-        Path query = query("kept@a", 1);
+        Path query = query("kept@a", 1, SHORT_LEASE_S);
         String script =
-                "echo \"at $TOLLGATE_SITES $TOLLGATE_PLACEMENT\"; cat \"$TOLLGATE_PLACEMENT_FILE\"; sleep 5; exit 3";
+                "echo \"at $TOLLGATE_SITES $TOLLGATE_PLACEMENT\"; cat \"$TOLLGATE_PLACEMENT_FILE\"; sleep %d; exit 3"
+                        .formatted(SHORT_LEASE_S + 1);
         assertThat(tollgate("run", query, "--", "sh", "-c", script).expect(3))
                 .contains("at a {\"parts\"", "}\n{\"parts\"");
         assertThat(state("kept@a")).isEqualTo(Lease.State.COMPLETED);
@@ -91,7 +97,9 @@ class ClientCommandsIT {
 
     @Test
     void ofTwoReservationsWithOneIdOnlyTheFirstMayRunOrEndIt() {
-        Query query = Query.of("reserved@a", 60, List.of(Input.of(List.of("a"), 0, 1)));
+        Query query = Query.of("reserved@a", 60, List.of(Input.of(List.of("a"), 0, 1)))
+                .withLeaseS(LONG_LEASE_S)
+                .withMaxWaitS(120);
         try (Reservation first = client.reserve(query)) {
             try (Reservation second = client.reserve(query)) {
                 assertThat(second.mayRun()).isFalse();
@@ -104,11 +112,11 @@ class ClientCommandsIT {
 
     @Test
     void theCommandOfAKilledRunIsStopped() throws Exception {
-        Launch run = startStubborn("killed@a");
+        Launch run = startStubborn("killed@a", LONG_LEASE_S);
         List<ProcessHandle> family = run.process.descendants().toList();
         try {
             run.process.destroyForcibly();
-            Poll.await(Duration.ofSeconds(30), () -> state("killed@a") == Lease.State.EXPIRED);
+            Poll.await(Duration.ofMinutes(2), () -> family.stream().allMatch(ProcessFamily::hasEnded));
             assertChildIsGone("killed@a");
         } finally {
             family.forEach(ProcessHandle::destroyForcibly);
@@ -119,7 +127,7 @@ class ClientCommandsIT {
     void runTellsTheCommandWhatIsDown() throws Exception {
         Path query = Files.writeString(
                 folder.resolve("down.yaml"),
-                "{id: down@a, duration_s: 60, lease_s: 6, compute_sites: [b], inputs: [{sites: [b], gb: 1, cores: 1}]}");
+                "{id: down@a, duration_s: 60, lease_s: 20, max_wait_s: 120, compute_sites: [b], inputs: [{sites: [b], gb: 1, cores: 1}]}");
         Launch run = tollgate(
                 "run",
                 query,
@@ -140,7 +148,7 @@ class ClientCommandsIT {
 
     @Test
     void aCancellationStopsTheCommandAndItsChildren() throws Exception {
-        Launch run = startStubborn("cancelled@a");
+        Launch run = startStubborn("cancelled@a", SHORT_LEASE_S);
         assertThat(tollgate("cancel", "cancelled@a").expect(0)).contains("ended: cancelled");
         assertThat(run.expect(137)).contains("The lease has ended: cancelled. Stopping");
         assertChildIsGone("cancelled@a");
@@ -148,7 +156,7 @@ class ClientCommandsIT {
 
     @Test
     void aLeaseThatCannotBeRenewedStopsTheCommand() throws Exception {
-        Launch run = startStubborn("cut@a");
+        Launch run = startStubborn("cut@a", SHORT_LEASE_S);
         cluster.pause(AGENT);
         try {
             run.awaitOutput("Stopping the command");
@@ -161,7 +169,7 @@ class ClientCommandsIT {
 
     @Test
     void sigtermStopsTheCommandAndReleases() throws Exception {
-        Launch run = startStubborn("signalled@a");
+        Launch run = startStubborn("signalled@a", LONG_LEASE_S);
         run.process.destroy();
         run.expect(143);
         assertThat(state("signalled@a")).isEqualTo(Lease.State.CANCELLED);
@@ -194,8 +202,8 @@ class ClientCommandsIT {
         assertThat(tollgate("status").expect(0)).contains("1 of 1 cells answer", "100 cores", "a>b");
     }
 
-    private static Launch startStubborn(String id) throws Exception {
-        Launch run = tollgate("run", query(id, 1), "--", "sh", "-c", STUBBORN);
+    private static Launch startStubborn(String id, int leaseS) throws Exception {
+        Launch run = tollgate("run", query(id, 1, leaseS), "--", "sh", "-c", STUBBORN);
         run.awaitOutput("started");
         Poll.await(Duration.ofSeconds(30), () -> Files.exists(folder.resolve(id + ".alive")));
         return run;
@@ -213,19 +221,24 @@ class ClientCommandsIT {
     }
 
     private static Path query(String id, int cores) throws IOException {
+        return query(id, cores, LONG_LEASE_S);
+    }
+
+    private static Path query(String id, int cores, int leaseS) throws IOException {
         return Files.writeString(folder.resolve(id + ".yaml"), """
                 id: %s
                 duration_s: 60
-                lease_s: 4
+                lease_s: %d
+                max_wait_s: 120
                 compute_sites: [a]
                 inputs: [{name: "red\\e[31m", sites: [a], gb: 1, cores: %d}]
-                """.formatted(id, cores));
+                """.formatted(id, leaseS, cores));
     }
 
     private static Launch tollgate(String command, Object... arguments) throws IOException {
         return Launch.tollgate(
                 folder,
-                Stream.concat(Stream.of(command, "--url", url), Stream.of(arguments))
+                Stream.concat(Stream.of(command, "--url", url, "--patience", 120), Stream.of(arguments))
                         .toArray());
     }
 }

@@ -1,0 +1,134 @@
+package dev.tollgate.cli;
+
+import dev.tollgate.client.Reservation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Runs a command, and sees that nothing which it starts outlives the lease. */
+final class Supervisor {
+    private static final long WATCH_MS = 50;
+    private static final int TURNS_PER_LISTING = 10;
+    private static final long LONGEST_GRACE_MS = 5000;
+    private static final Duration GRACE_AFTER_LOSS = Duration.ofSeconds(1);
+
+    /** {@code finished} is whether the command ran, and ended by itself. */
+    record Ending(int status, boolean finished) {}
+
+    private final Reservation reservation;
+    private final Duration grace;
+    private final CompletableFuture<?> interrupted;
+    private final Consumer<String> tell;
+    private final long mark = ProcessFamily.newMark();
+    private final ProcessFamily family = new ProcessFamily(mark);
+    private List<String> toldDown = List.of();
+
+    /** {@code tell} must not block. */
+    Supervisor(Reservation reservation, double leaseS, CompletableFuture<?> interrupted, Consumer<String> tell) {
+        this.reservation = reservation;
+        this.interrupted = interrupted;
+        this.tell = tell;
+        grace = Duration.ofMillis(Math.min(LONGEST_GRACE_MS, (long) (leaseS * 1000 / 5)));
+    }
+
+    Ending run(List<byte[]> command) throws IOException, InterruptedException {
+        try (JobFolder folder = JobFolder.create();
+                Watchdog watchdog = Watchdog.start(mark, folder);
+                GroupSignals signals = new GroupSignals()) {
+            folder.tellDown(toldDown);
+            passOnDown(folder);
+            if (!mayGoOn(watchdog)) {
+                tell.accept(whyNot() + " The command was not started.");
+                return new Ending(0, false);
+            }
+            Process process =
+                    folder.start(command, Descriptors.reopening(tell), mark, reservation.id(), reservation.placement());
+            boolean finished = false;
+            try {
+                watchdog.watch(process);
+                family.add(process.toHandle());
+                finished = awaitEnd(process, watchdog, folder, signals);
+            } finally {
+                stopAll(finished);
+            }
+            return new Ending(process.waitFor(), finished && !folder.couldNotStart());
+        }
+    }
+
+    /** Returns whether the command ended by itself. */
+    private boolean awaitEnd(Process process, Watchdog watchdog, JobFolder folder, GroupSignals signals)
+            throws IOException, InterruptedException {
+        for (int turn = 0; !process.waitFor(WATCH_MS, TimeUnit.MILLISECONDS); turn++) {
+            if (!mayGoOn(watchdog)) {
+                tell.accept(whyNot() + " Stopping the command.");
+                return false;
+            }
+            if (turn % TURNS_PER_LISTING == 0) {
+                family.refresh();
+            }
+            passOnDown(folder);
+        }
+        if (watchdog.hasStoppedTheCommand()) {
+            tell.accept("The lease could not be renewed in time, so the command was stopped.");
+            return false;
+        }
+        return !signals.anyCame() && !interrupted.isDone();
+    }
+
+    /** The command is asked to stop early enough to be gone when the lease is. */
+    private boolean mayGoOn(Watchdog watchdog) {
+        long nowMs = Watchdog.nowMs();
+        Duration left = reservation.remaining();
+        if (interrupted.isDone() || left.compareTo(grace) < 0) {
+            return false;
+        }
+        watchdog.allow(nowMs, left);
+        return true;
+    }
+
+    private String whyNot() {
+        if (interrupted.isDone()) {
+            return "Interrupted.";
+        }
+        // The reason comes a moment after the lease has ended.
+        return reservation
+                .lost()
+                .completeOnTimeout(
+                        "The lease is running out, and cannot be renewed.",
+                        reservation.mayRun() ? 0 : 4 * WATCH_MS,
+                        TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private void stopAll(boolean commandHasEnded) throws InterruptedException {
+        if (commandHasEnded && family.anyLives()) {
+            tell.accept("The command has ended. Stopping the processes that it left running.");
+        }
+        Duration left = reservation.remaining();
+        Duration allowed = left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS);
+        if (!family.stop(Collections.min(List.of(grace, allowed)))) {
+            tell.accept("Some of the command's processes could not be killed. They may be another user's.");
+        }
+    }
+
+    private void passOnDown(JobFolder folder) {
+        List<String> down = reservation.down();
+        if (down.equals(toldDown) || !reservation.mayRun()) {
+            return;
+        }
+        toldDown = down;
+        tell.accept(
+                down.isEmpty()
+                        ? "All of the placement answers again."
+                        : "Down in the placement: " + String.join(", ", down));
+        try {
+            folder.tellDown(down);
+        } catch (IOException fault) {
+            tell.accept("Cannot tell the command: " + fault.getMessage());
+        }
+    }
+}
