@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tollgate-client-standalone</artifactId>
-  <description>The Java client as one jar, whose libraries are renamed so that it sits beside any Netty or Jackson.</description>
+  <description>The Java client as one jar, whose libraries are renamed so that it sits beside any Netty, Jackson or SnakeYAML.</description>
 
   <dependencies>
     <dependency>
@@ -63,6 +63,10 @@
                 <relocation>
                   <pattern>com.fasterxml</pattern>
                   <shadedPattern>dev.tollgate.shaded.com.fasterxml</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.yaml</pattern>
+                  <shadedPattern>dev.tollgate.shaded.org.yaml</shadedPattern>
                 </relocation>
               </relocations>
               <filters>

@@ -1,12 +1,14 @@
-"""A real cluster of three sites, started by bin/tollgate."""
+"""A real cluster of three sites, started by bin/tollgate, and scripted nodes in virtual time."""
 
 import json
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
+from virtual import World
 
 TOLLGATE = Path(__file__).resolve().parents[3] / "bin" / "tollgate"
 TOPOLOGY = {
@@ -16,6 +18,25 @@ TOPOLOGY = {
         for a, b in (("fra", "ams"), ("ams", "lon"), ("lon", "fra"))
     ],
 }
+LONGEST_WAIT_S = 300
+
+
+def until(holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + LONGEST_WAIT_S
+    while not holds():
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.05)
+
+
+@pytest.fixture
+def world(monkeypatch: pytest.MonkeyPatch) -> Iterator[World]:
+    with World(monkeypatch) as made:
+        yield made
+
+
+@pytest.fixture(autouse=True)
+def patient_releases(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("tollgate._holders.RELEASE_PATIENCE_S", LONGEST_WAIT_S)
 
 
 @pytest.fixture(scope="session")
@@ -26,6 +47,7 @@ def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[dict[str, A
     try:
         subprocess.run([TOLLGATE, "up", "--topology", topology, "--dir", data, "--wan", "off"], check=True)
         listed = json.loads((data / "cluster.json").read_text())["nodes"]
-        yield [node for node in listed if node["role"] in ("replica", "agent")]
+        # Tests pause agents, so the first node is a replica.
+        yield [node for role in ("replica", "agent") for node in listed if node["role"] == role]
     finally:
         subprocess.run([TOLLGATE, "down", "--dir", data], check=False)

@@ -1,62 +1,43 @@
-"""What a real cluster cannot be made to say on demand."""
-
-import json
-import threading
-import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
-from http.server import BaseHTTPRequestHandler, HTTPServer
+"""What a real cluster cannot be made to say on demand, in virtual time."""
 
 import pytest
+from virtual import BUSY, World, held
 
 from tollgate import Client, Unavailable
 
-Asked = list[tuple[float, str | None]]
-Script = Callable[..., tuple[str, Asked]]
+
+def test_retry_after_bars_one_node_on_503_and_all_on_429(world: World) -> None:
+    first, second, _ = world.nodes
+    first.script = lambda op, key: BUSY if len(first.asked) == 1 else held(key)
+    second.script = lambda op, key: world.slowly(0.1, (429, {}))
+    assert world.client(nodes=2).get("q") is not None
+    assert [len(first.asked), len(second.asked)] == [2, 1]
+    assert first.asked[0][2] <= second.asked[0][2] <= first.asked[1][2] - 1.1
 
 
-@pytest.fixture
-def scripted() -> Iterator[Script]:
-    """Starts a node that answers with the given statuses, and then with the last one for ever."""
-
-    def start(statuses: list[int], delay_s: float = 0) -> tuple[str, Asked]:
-        asked: Asked = []
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_GET(self) -> None:
-                asked.append((time.monotonic(), self.headers["Authorization"]))
-                time.sleep(delay_s)
-                self.send_response(statuses[min(len(asked), len(statuses)) - 1])
-                self.send_header("Content-Type", "application/json")
-                self.send_header("Retry-After", "1")
-                self.end_headers()
-                self.wfile.write(json.dumps({"id": "q", "decision": "reject", "detail": "Busy."}).encode())
-
-        server = servers.enter_context(HTTPServer(("127.0.0.1", 0), Handler))
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        servers.callback(server.shutdown)
-        return f"http://127.0.0.1:{server.server_port}", asked
-
-    with ExitStack() as servers:
-        yield start
+def test_two_nodes_that_are_slow_to_fail_do_not_keep_a_call_from_a_third(world: World) -> None:
+    world.nodes[0].script = world.nodes[1].script = lambda op, key: world.slowly(1.2, BUSY)
+    assert world.client(nodes=3).get("q") is not None
+    assert [len(node.asked) for node in world.nodes] == [1, 1, 1]
 
 
-def test_retry_after_bars_one_node_on_503_and_all_on_429(scripted: Script) -> None:
-    (first, at_first), (second, at_second) = scripted([503, 200]), scripted([429])
-    assert Client([first, second], token="s3cret\n").get("q") is not None
-    assert [token for _, token in at_first + at_second] == ["Bearer s3cret"] * 3
-    assert at_first[0][0] < at_second[0][0] <= at_first[1][0] - 1
-
-
-def test_two_nodes_that_are_slow_to_fail_do_not_keep_a_call_from_a_third(scripted: Script) -> None:
-    nodes = [scripted([503], 1.2), scripted([503], 1.2), scripted([200])]
-    assert Client([url for url, _ in nodes]).get("q") is not None
-    assert [len(asked) for _, asked in nodes] == [1, 1, 1]
-
-
-def test_patience_ends_with_the_last_cause(scripted: Script) -> None:
+def test_patience_ends_with_the_last_cause(world: World) -> None:
+    world.node.script = lambda op, key: BUSY
     with pytest.raises(Unavailable, match="Busy"):
-        Client(scripted([503])[0], patience_s=0.5).get("q")
+        world.client(patience_s=0.5).get("q")
+
+
+def test_a_query_that_its_tenants_default_keeps_waiting_outlasts_the_patience(world: World) -> None:
+    decided_at = world.now + 300
+    world.node.script = lambda op, key: world.slowly(1, (202, {})) if world.now < decided_at else held(key)
+    assert world.client(patience_s=5).submit({"id": "q", "duration_s": 1, "inputs": []}).may_run
+
+
+def test_a_held_lease_that_promises_no_time_may_not_run(world: World) -> None:
+    world.node.script = lambda op, key: held(key, 0)
+    record = world.client().renew("q")
+    assert record.held
+    assert not record.may_run
 
 
 def test_a_token_never_travels_in_the_clear_to_another_machine() -> None:

@@ -3,15 +3,19 @@
 import http.client
 import ipaddress
 import json
+import os
 import random
+import socket
 import ssl
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
+from . import _clock
+from ._addresses import Addresses
+from ._credentials import Credentials
 from .errors import Refused, Unavailable
 
 # A node is told to answer within the first, if only to say "not yet". So one that misses the second is not running.
@@ -44,46 +48,53 @@ class Reply:
 
 
 class Node:
-    def __init__(self, url: str, token: str | None, tls: ssl.SSLContext) -> None:
+    def __init__(self, url: str, credentials: Credentials) -> None:
         self.url = urlsplit(url)
         if self.url.scheme not in ("http", "https") or not self.url.hostname or self.url.username:
             raise ValueError("A URL is not a node's address. Write it as https://HOST:PORT.")
-        if token and self.url.scheme == "http" and not _is_loopback(self.url.hostname):
+        if credentials.has_token and self.url.scheme == "http" and not _is_loopback(self.url.hostname):
             raise ValueError(f"{url} would send the token unencrypted. Use https.")
         self.shunned_until = 0.0
         self.untrusted = False
-        self._tls = tls
-        self._idle: list[http.client.HTTPConnection] = []
-        self._headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {token}"} if token else {})}
+        self._credentials = credentials
+        self._addresses = Addresses(self.url.hostname, self.url.port or (443 if self.url.scheme == "https" else 80))
+        # By process. A forked child that used its parent's sockets would read answers that are not its own.
+        self._idle: dict[int, list[http.client.HTTPConnection]] = {}
 
-    def ask(self, method: str, path: str, body: bytes | None, timeout_s: float) -> Reply:
-        """Status 0 stands for no usable reply."""
-        sent_at = time.monotonic()
+    def ask(self, method: str, path: str, body: bytes | None, timeout_s: float, about: str | None) -> Reply:
+        """Status 0 stands for no usable reply, such as one about another ID."""
+        headers = {"Content-Type": "application/json", **self._credentials.headers()}
+        sent_at = _clock.now()
         try:
             with self._connection(timeout_s) as connection:
-                connection.request(method, self.url.path.rstrip("/") + path, body, self._headers)
+                connection.request(method, self.url.path.rstrip("/") + path, body, headers)
                 response = connection.getresponse()
                 retry_after = response.getheader("Retry-After", "")
                 self.untrusted = False
                 return Reply(
-                    response.status, _parse(response), sent_at, int(retry_after) if retry_after.isdecimal() else 0
+                    response.status,
+                    _parse(response, about),
+                    sent_at,
+                    int(retry_after) if retry_after.isdecimal() else 0,
                 )
         except (OSError, http.client.HTTPException, ValueError) as fault:
             self.untrusted = isinstance(fault, ssl.SSLCertVerificationError)
             self.close()
-            self.shunned_until = time.monotonic() + SHUN_S
+            self.shunned_until = _clock.now() + SHUN_S
             return Reply(0, {"detail": str(fault)}, sent_at)
 
     def close(self) -> None:
-        with suppress(IndexError):
-            while True:
-                self._idle.pop().close()
+        for idle in list(self._idle.values()):
+            with suppress(IndexError):
+                while True:
+                    idle.pop().close()
 
     @contextmanager
     def _connection(self, timeout_s: float) -> Iterator[http.client.HTTPConnection]:
         """Connections are kept, because a TLS handshake costs a node as much as many decisions."""
+        idle = self._idle.setdefault(os.getpid(), [])
         try:
-            connection = self._idle.pop()
+            connection = idle.pop()
             connection.sock.settimeout(timeout_s)
         except IndexError:
             connection = self._new_connection(timeout_s)
@@ -93,39 +104,40 @@ class Node:
             connection.close()
             raise
         if connection.sock:
-            self._idle.append(connection)
+            idle.append(connection)
 
     def _new_connection(self, timeout_s: float) -> http.client.HTTPConnection:
+        connection = http.client.HTTPConnection(self.url.netloc)
+        connection.sock = self._addresses.connect(timeout_s)
+        connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.url.scheme == "https":
-            return http.client.HTTPSConnection(self.url.netloc, timeout=timeout_s, context=self._tls)
-        return http.client.HTTPConnection(self.url.netloc, timeout=timeout_s)
+            connection.sock = self._credentials.tls().wrap_socket(connection.sock, server_hostname=self.url.hostname)
+        return connection
 
 
 class Nodes:
-    def __init__(self, urls: Sequence[str], token: str | None, ca_file: str | None) -> None:
+    def __init__(self, urls: Sequence[str], credentials: Credentials) -> None:
         if not urls:
             raise ValueError("Give the URL of at least one node.")
-        if token and not (token.isascii() and token.isprintable()):
-            raise ValueError("The token must be printable ASCII.")
-        tls = ssl.create_default_context(cafile=ca_file)
-        self._nodes = [Node(url, token, tls) for url in urls]
+        self._nodes = [Node(url, credentials) for url in urls]
 
-    def call(self, method: str, path: str, body: object, deadline: float) -> Reply:
-        """Retries until a reply says something about the outcome. The deadline is by `time.monotonic`."""
-        payload = None if body is None else json.dumps(body, allow_nan=False).encode()
+    def call(self, method: str, path: str, body: object, deadline: float, about: str | None = None) -> Reply:
+        """Retries until a reply says something about the outcome. The deadline is by `_clock.now`."""
+        payload = encode(body)
         barred_until = dict.fromkeys(self._nodes, 0.0)
         stalls = dict.fromkeys(self._nodes, 0)
-        start, pause_s = time.monotonic(), 0.0
+        start, pause_s = _clock.now(), 0.0
         node = self._choose(barred_until, stalls)
         while True:
-            time.sleep(max(0.0, start - time.monotonic()))
+            _clock.sleep(start - _clock.now())
             # One silent node must leave time to try another.
-            timeout_s = min(SOCKET_TIMEOUT_S, max(0.25, (deadline - time.monotonic()) / 2))
+            timeout_s = min(SOCKET_TIMEOUT_S, max(0.25, (deadline - _clock.now()) / 2))
             within_s = timeout_s * ANSWER_WITHIN_S / SOCKET_TIMEOUT_S
-            reply = node.ask(method, f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}", payload, timeout_s)
+            target = f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}"
+            reply = node.ask(method, target, payload, timeout_s, about)
             if not reply.inconclusive:
                 return reply
-            now = time.monotonic()
+            now = _clock.now()
             barred_until[node] = now + (reply.retry_after_s or 0.25)
             if reply.status != 429 and now - reply.sent_at > STALL_S:
                 stalls[node] += 1
@@ -141,18 +153,24 @@ class Nodes:
             node.close()
 
     def _choose(self, barred_until: dict[Node, float], stalls: dict[Node, int]) -> Node:
-        now = time.monotonic()
+        now = _clock.now()
         return min(
             self._nodes, key=lambda node: (max(now, barred_until[node]), max(now, node.shunned_until), stalls[node])
         )
 
 
-def _parse(response: http.client.HTTPResponse) -> dict[str, Any]:
+def encode(body: object) -> bytes | None:
+    return None if body is None else json.dumps(body, allow_nan=False).encode()
+
+
+def _parse(response: http.client.HTTPResponse, about: str | None) -> dict[str, Any]:
     """A proxy's own error page counts as an empty body."""
     text = response.read()
     body = json.loads(text) if "json" in response.getheader("Content-Type", "") else {}
     if not isinstance(body, dict) or (response.status == 200 and not body):
         raise ValueError("the reply is not Tollgate's")
+    if about is not None and body.get("id", about) != about:
+        raise ValueError("the reply is about another ID")
     return body
 
 

@@ -113,8 +113,19 @@ class Record:
 
     @property
     def may_run(self) -> bool:
-        """Whether the answer promised the holder any time."""
+        """Whether the cluster promised any time when it answered."""
         return self.held and self.remaining_s > 0
+
+    @property
+    def resumed_by(self) -> str | None:
+        """The holder that has last taken the lease over, if any has."""
+        holder: str | None = self.json.get("lease", {}).get("resumed", {}).get("holder")
+        return holder
+
+    @property
+    def resume_wait_s(self) -> float:
+        """How long an earlier holder may still be running."""
+        return float(self.json.get("lease", {}).get("resumed", {}).get("wait_s", 0))
 
     @property
     def down(self) -> list[str]:

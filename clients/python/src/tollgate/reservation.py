@@ -1,53 +1,54 @@
 """An admitted query whose lease a thread keeps alive."""
 
 import logging
+import os
 import threading
-import time
 from collections.abc import Callable
 
-from .errors import LeaseLost, NotAdmitted, TollgateError
+from . import _clock
+from ._holders import LEAST_GAP_S, Held, Holders
+from ._promise import TOO_LATE, Promise
+from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
 from .model import Actual, Query, Record
 
-# Each returns a record, and when the request that got it was sent. A renewal has an ID and a deadline.
-Renew = Callable[[str, float], tuple[Record, float]]
-Admit = Callable[[Query], tuple[Record, float]]
-# Takes an ID, "complete" or "cancel", and a body.
-Release = Callable[[str, str, object], None]
-
-LEAST_GAP_S = 0.1
+ENDED = "The reservation's block has ended."
+CHILD_POLL_S = 0.1
+LOG = logging.getLogger(__package__)
 
 
 class Reservation:
-    """Made by `Client.reserve`. Set `actual` before the block ends to report what the query used."""
+    """Made by `Client.reserve`. Set `actual` before the block ends to report what the query used.
 
-    def __init__(
-        self,
-        record: Record,
-        asked_at: float,
-        renew: Renew,
-        admit: Admit,
-        release: Release,
-        on_lost: Callable[[str], None] | None,
-    ) -> None:
-        self._take(record, asked_at)
+    A forked child sees the lease as its parent keeps it, and neither renews nor ends it.
+    """
+
+    def __init__(self, held: Held, holders: Holders, on_lost: Callable[[str], None] | None) -> None:
         self.actual: Actual | None = None
-        self.lost = threading.Event()
-        self._why_lost = "The lease could not be renewed in time."
-        self._renew = renew
-        self._admit = admit
-        self._release = release
+        self._holders = holders
+        self._calls = holders.calls
         self._on_lost = on_lost
-        self._ended = threading.Event()
+        self._pid = os.getpid()
+        self._promise = Promise()
+        self._lost = {self._pid: threading.Event()}
         self._changed = threading.Condition()
+        self._over = False
+        self._work_must_stop = False
         self._replacing = False
-        threading.Thread(target=self._keep, name=f"tollgate {self.id}", daemon=True).start()
+        self._take(held)
+
+    @property
+    def lost(self) -> threading.Event:
+        """Is set when the lease is lost."""
+        fresh = threading.Event()
+        lost = self._lost.setdefault(os.getpid(), fresh)
+        if lost is fresh:
+            self._start(lambda: self._follow_parent(fresh))
+        return lost
 
     @property
     def remaining_s(self) -> float:
         """How long the work may run if no further renewal succeeds."""
-        if self.lost.is_set() or self._ended.is_set():
-            return 0.0
-        return max(0.0, self._promised_until - time.monotonic())
+        return self._promise.remaining_s
 
     @property
     def may_run(self) -> bool:
@@ -56,73 +57,169 @@ class Reservation:
     def check(self) -> None:
         """Raises `LeaseLost` if the work must stop. Call it between steps."""
         if not self.may_run:
-            raise LeaseLost(self._why_lost)
+            raise LeaseLost(self._promise.why_over)
 
     def replace(self, query: Query) -> None:
         """Moves, grows or shrinks: reserves the query, which needs a new ID, in place of this one.
 
         `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is still held.
         """
+        if os.getpid() != self._pid:
+            raise RuntimeError("Only the process that made a reservation can replace it.")
         self.check()
         replaced = self.id
         self._replacing = True
         try:
-            record, asked_at = self._admit({**query, "replaces": self.id})
+            held = self._holders.admit({**query, "replaces": replaced})
             with self._changed:
-                self._take(record, asked_at)
+                self._lose_if_late()
+                self._take(held)
         finally:
             with self._changed:
                 self._replacing = False
-                self._changed.notify()
+                self._changed.notify_all()
         # The cluster keeps the old query's room until it knows that the holder has heard.
-        self._release(replaced, "complete", None)
+        self._release(replaced, "complete", None, self._holders.release_deadline())
 
     def stop_renewing(self) -> None:
-        with self._changed:
-            self._ended.set()
-            self._changed.notify()
+        if os.getpid() == self._pid:
+            with self._changed:
+                self._end(ENDED)
 
-    def _take(self, record: Record, asked_at: float) -> None:
-        if record.placement is None or not record.held:
+    def _keep(self) -> None:
+        """A renewal can be stuck for longer than the lease, so another thread tells of the loss."""
+        self._start(self._renew)
+        self._start(self._watch)
+
+    def _complete(self) -> None:
+        """Raises `LeaseLost` if the lease had ended, and what is wrong with `actual` once the query is completed."""
+        self.check()
+        if os.getpid() != self._pid:
+            return
+        self.stop_renewing()
+        try:
+            record = self._release(self.id, "complete", self.actual, self._holders.release_deadline())
+        except (Refused, TypeError, ValueError):
+            self._heed(self._release(self.id, "complete", None, self._holders.release_deadline()))
+            raise
+        self._heed(record)
+
+    def _cancel(self, deadline: float) -> None:
+        if os.getpid() != self._pid or self._released:
+            return
+        with self._changed:
+            self._lose_if_late()
+            self._end(ENDED)
+        if _clock.now() >= self._promised_until:
+            # Another holder may be running it by now.
+            try:
+                record = self._calls.get(self.id, deadline)
+            except TollgateError as fault:
+                LOG.warning("%s could not be released, and will expire: %s", self.id, fault)
+                return
+            if record and record.resumed_by not in (None, self._holder):
+                return
+        self._release(self.id, "cancel", None, deadline)
+
+    def _give_up(self, deadline: float) -> None:
+        with self._changed:
+            self._lose("The process is ending.")
+        self._cancel(deadline)
+
+    def _heed(self, ending: Record | None) -> None:
+        self._released = True
+        if ending and ending.lease_state != "completed":
+            self._promise.end(_ended(ending))
+            self.lost.set()
+            raise LeaseLost(_ended(ending))
+
+    def _release(self, query_id: str, ending: str, actual: object, deadline: float) -> Record | None:
+        try:
+            return self._calls.end(query_id, ending, actual, deadline)
+        except TollgateError as fault:
+            if actual and isinstance(fault, Refused) and fault.status in (400, 413):
+                raise
+            LOG.warning("%s could not be released, and will expire: %s", query_id, fault)
+            return None
+
+    def _take(self, held: Held) -> None:
+        record = held.answer.record
+        if record.placement is None:
             raise NotAdmitted(record)
         self.id = record.id
         self.placement = record.placement
         # The placement's sites and links that did not answer, as of the last renewal.
         self.down = record.down
-        self._promised_until = asked_at + record.remaining_s
+        self._holder = held.holder
+        self._released = False
+        self._promised_until = held.answer.promised_until
+        if not self._over:
+            self._promise.until = self._promised_until
 
-    def _keep(self) -> None:
+    def _start(self, action: Callable[[], None]) -> None:
+        threading.Thread(target=action, name=f"tollgate {self.id}", daemon=True).start()
+
+    def _renew(self) -> None:
         while True:
             with self._changed:
-                # Two thirds of the promise are left for retries.
-                if not self._ended.is_set():
-                    self._changed.wait(min(self.remaining_s, max(LEAST_GAP_S, self.remaining_s / 3)))
-            if self._ended.is_set():
-                return
-            if not (self.may_run and self._renew_once()):
-                self._lose()
-                return
+                if not self._over:
+                    # Two thirds of the promise are left for retries.
+                    _clock.wait(self._changed, _clock.now() + max(LEAST_GAP_S, self.remaining_s / 3))
+                if not self.may_run:
+                    return
+                query_id, deadline = self.id, self._promised_until
+            try:
+                answer = self._calls.renew(query_id, deadline)
+            except TollgateError as fault:
+                # A failure takes back nothing that was promised.
+                LOG.warning("%s could not be renewed: %s", query_id, fault)
+                continue
+            with self._changed:
+                self._renewed(answer.record, answer.promised_until)
 
-    def _renew_once(self) -> bool:
-        """Returns whether the lease may still be held. A failure takes back nothing that was promised."""
-        try:
-            record, asked_at = self._renew(self.id, self._promised_until)
-        except TollgateError as fault:
-            logging.getLogger(__package__).warning("%s could not be renewed: %s", self.id, fault)
-            return True
+    def _renewed(self, record: Record, promised_until: float) -> None:
+        self._lose_if_late()
+        # A renewal can hear of a replacement before its submit does.
+        if record.id != self.id or (self._replacing and record.lease_state == "completed"):
+            return
+        if not record.held:
+            self._lose(_ended(record))
+        elif record.resumed_by not in (None, self._holder):
+            self._released = True
+            self._lose("Another holder has resumed the query.")
+        elif not self._over:
+            self._promise.until = self._promised_until = max(self._promised_until, promised_until)
+            self.down = record.down
+
+    def _watch(self) -> None:
         with self._changed:
-            # A renewal can hear of a replacement before its submit does.
-            if record.id != self.id or (self._replacing and record.lease_state == "completed"):
-                return True
-            if not record.held:
-                self._why_lost = f"The lease has ended: {record.lease_state}."
-            elif self.may_run:
-                self._promised_until = max(self._promised_until, asked_at + record.remaining_s)
-                self.down = record.down
-        return record.held
+            while self.may_run:
+                _clock.wait(self._changed, self._promise.until)
+            self._lose_if_late()
+        if self._work_must_stop and self._on_lost:
+            self._on_lost(self._promise.why_over)
 
-    def _lose(self) -> None:
-        if not self._ended.is_set():
+    def _follow_parent(self, lost: threading.Event) -> None:
+        while self.may_run:
+            _clock.sleep(CHILD_POLL_S)
+        lost.set()
+
+    def _lose_if_late(self) -> None:
+        if not self.may_run:
+            self._lose(TOO_LATE)
+
+    def _lose(self, why: str) -> None:
+        if not self._over:
+            self._work_must_stop = True
+            self._end(why)
             self.lost.set()
-            if self._on_lost:
-                self._on_lost(self._why_lost)
+
+    def _end(self, why: str) -> None:
+        if not self._over:
+            self._over = True
+            self._promise.end(why)
+            self._changed.notify_all()
+
+
+def _ended(record: Record) -> str:
+    return f"The lease has ended: {record.lease_state}."

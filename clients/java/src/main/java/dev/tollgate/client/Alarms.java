@@ -1,6 +1,5 @@
 package dev.tollgate.client;
 
-import io.vertx.core.Vertx;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,11 +9,11 @@ import java.util.Map;
 final class Alarms {
     private static final long SLOT_US = 100_000;
 
-    private final Vertx vertx;
+    private final Loop loop;
     private final Map<Long, List<Runnable>> bySlot = new HashMap<>();
 
-    Alarms(Vertx vertx) {
-        this.vertx = vertx;
+    Alarms(Loop loop) {
+        this.loop = loop;
     }
 
     void by(long deadlineUs, Runnable task) {
@@ -23,7 +22,7 @@ final class Alarms {
 
     private List<Runnable> arm(long slot) {
         List<Runnable> tasks = new ArrayList<>();
-        vertx.setTimer(Math.max(1, (slot * SLOT_US - ClientClock.micros()) / 1000), timer -> {
+        loop.after(slot * SLOT_US - loop.micros(), () -> {
             bySlot.remove(slot);
             tasks.forEach(Runnable::run);
         });

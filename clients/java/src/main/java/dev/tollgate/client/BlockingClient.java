@@ -39,47 +39,47 @@ public final class BlockingClient implements AutoCloseable {
     }
 
     public Reservation reserve(Query query) {
-        return await(client.reserve(query));
+        return client.loop.await(client.reserve(query));
     }
 
     public String newId(String prefix, String site) {
-        return await(client.newId(prefix, site));
+        return client.loop.await(client.newId(prefix, site));
     }
 
     public Reservation resume(String id) {
-        return await(client.resume(id));
+        return client.loop.await(client.resume(id));
     }
 
     public QueryRecord submit(Query query) {
-        return await(client.submit(query));
+        return client.loop.await(client.submit(query));
     }
 
     public TollgateClient.Lookup get(String id) {
-        return await(client.get(id));
+        return client.loop.await(client.get(id));
     }
 
     public QueryRecord renew(String id) {
-        return await(client.renew(id));
+        return client.loop.await(client.renew(id));
     }
 
     public QueryRecord complete(String id, @Nullable Actual actual) {
-        return await(client.complete(id, actual));
+        return client.loop.await(client.complete(id, actual));
     }
 
     public QueryRecord cancel(String id) {
-        return await(client.cancel(id));
+        return client.loop.await(client.cancel(id));
     }
 
     public Decision quote(Query query) {
-        return await(client.quote(query));
+        return client.loop.await(client.quote(query));
     }
 
     public CapacityView capacity() {
-        return await(client.capacity());
+        return client.loop.await(client.capacity());
     }
 
     public List<Event> events(String cell, long after) {
-        return await(client.events(cell, after));
+        return client.loop.await(client.events(cell, after));
     }
 
     @Override

@@ -45,17 +45,20 @@ final class Call {
 
     Pace pace;
     final Class<?> replyType;
-    /** Null for a call that is not about an ID. */
+    /** Null for a call that no batch can carry. */
     final @Nullable Operation operation;
     /** Empty for a call that is not about an ID. */
     final String id;
 
     final CompletableFuture<Reply> answer = new CompletableFuture<>();
-    final long startedUs = ClientClock.micros();
+    long startedUs;
     private final @Nullable HttpRequest document;
     private @Nullable Map<NodeState, Long> barredUntilUs;
     private @Nullable Map<NodeState, Integer> stalls;
     long sentUs;
+    /** When a node last said that the query waits. */
+    long waitingAtUs;
+
     int failures;
 
     private Call(Pace pace, Class<?> type, String id, @Nullable Operation operation, @Nullable HttpRequest document) {
@@ -80,15 +83,36 @@ final class Call {
         return new Call(Pace.DOCUMENT, type, "", null, request);
     }
 
+    /** No batch carries it. */
+    static Call resume(String id, String holder) {
+        String path = path(QueryId.check(id)) + "/resume?timeout_s=" + Pace.WAITING.timeoutS;
+        HttpRequest request = new HttpRequest("POST", path, Json.bytes(Map.of("holder", holder)));
+        return new Call(Pace.DOCUMENT, QueryRecord.class, id, null, request);
+    }
+
+    static Call queryOf(String id) {
+        String path = path(id) + "/query?timeout_s=" + Pace.QUICK.timeoutS;
+        return new Call(Pace.DOCUMENT, Query.class, id, null, HttpRequest.get(path));
+    }
+
+    /** Whether a 202 is no answer to it. */
+    boolean awaitsDecision() {
+        return operation == null ? replyType == QueryRecord.class && !id.isEmpty() : operation.op() == Op.SUBMIT;
+    }
+
+    boolean endsALease() {
+        return operation != null && (operation.op() == Op.COMPLETE || operation.op() == Op.CANCEL);
+    }
+
     @Nullable
     Query query() {
         return operation == null ? null : operation.query();
     }
 
-    /** When the cluster should have answered, had nothing gone wrong. */
+    /** When the cluster should have answered. Only it knows how long a tenant's default lets a query wait. */
     long dueUs() {
         Query query = query();
-        return startedUs + (query == null ? 0 : (long) (query.maxWaitS() * 1e6));
+        return Math.max(waitingAtUs, startedUs + (query == null ? 0 : (long) (query.maxWaitS() * 1e6)));
     }
 
     /** The call as a request of its own. Null for the IDs "." and "..", which a path cannot carry. */
@@ -97,7 +121,7 @@ final class Call {
         if (operation == null || id.equals(".") || id.equals("..")) {
             return document;
         }
-        String path = "/v1/queries/" + id.replace("+", "%2B");
+        String path = path(id);
         String timeout = "?timeout_s=" + pace.timeoutS;
         Query query = operation.query();
         Actual actual = operation.actual();
@@ -109,6 +133,10 @@ final class Call {
         String action = "/" + operation.op().name().toLowerCase(Locale.ROOT);
         return new HttpRequest(
                 "POST", path + action + timeout, actual == null ? new byte[0] : Json.bytes(Map.of("actual", actual)));
+    }
+
+    private static String path(String id) {
+        return "/v1/queries/" + id.replace("+", "%2B");
     }
 
     void bar(NodeState node, long untilUs) {

@@ -3,7 +3,9 @@ package dev.tollgate.client;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * How a client reaches the cluster.
  *
  * @param urls nodes in order of preference, the nearest first
- * @param authority a PEM file of the authorities to trust; null for the JDK's own
- * @param patience how long a call is retried, beyond a query's {@code max_wait_s}
+ * @param tokenFile where the token came from, which is read again every second
+ * @param authority a PEM file of the authorities to trust, which is read again every second; null for the JDK's own
+ * @param patience how long a call is retried, beyond the time that its query waits for room
  * @param recorder is told of every request about an ID and of its reply, on the client's thread
  * @param retryBusy false: a submit that gets 429 at its first attempt fails with that status
  */
 public record ClientOptions(
         List<URI> urls,
         @Nullable String token,
+        @Nullable Path tokenFile,
         @Nullable Path authority,
         Duration patience,
         Consumer<Exchange> recorder,
@@ -49,12 +53,13 @@ public record ClientOptions(
             throw new InvalidInputException("token", "must be printable ASCII with no spaces.");
         }
         for (URI url : urls) {
-            check(url, token != null);
+            check(url, token != null || tokenFile != null);
         }
     }
 
     public static ClientOptions of(List<URI> urls) {
-        return new ClientOptions(urls, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true);
+        return new ClientOptions(
+                urls, null, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true);
     }
 
     public static ClientOptions of(String url) {
@@ -62,31 +67,38 @@ public record ClientOptions(
     }
 
     public ClientOptions withUrls(List<URI> other) {
-        return new ClientOptions(other, token, authority, patience, recorder, batching, retryBusy);
+        return new ClientOptions(other, token, tokenFile, authority, patience, recorder, batching, retryBusy);
     }
 
     public ClientOptions withToken(@Nullable String other) {
-        return new ClientOptions(urls, other, authority, patience, recorder, batching, retryBusy);
+        return new ClientOptions(urls, other, null, authority, patience, recorder, batching, retryBusy);
+    }
+
+    /** The token is that in the file, and follows it. A blank file holds none. */
+    public ClientOptions withTokenFile(Path file) throws IOException {
+        String text = Files.readString(file).replace("\uFEFF", "").strip();
+        return new ClientOptions(
+                urls, text.isEmpty() ? null : text, file, authority, patience, recorder, batching, retryBusy);
     }
 
     public ClientOptions withAuthority(@Nullable Path other) {
-        return new ClientOptions(urls, token, other, patience, recorder, batching, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, other, patience, recorder, batching, retryBusy);
     }
 
     public ClientOptions withPatience(Duration other) {
-        return new ClientOptions(urls, token, authority, other, recorder, batching, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, authority, other, recorder, batching, retryBusy);
     }
 
     public ClientOptions withRecorder(Consumer<Exchange> other) {
-        return new ClientOptions(urls, token, authority, patience, other, batching, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, other, batching, retryBusy);
     }
 
     public ClientOptions withBatching(Batching other) {
-        return new ClientOptions(urls, token, authority, patience, recorder, other, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, other, retryBusy);
     }
 
     public ClientOptions withRetryBusy(boolean other) {
-        return new ClientOptions(urls, token, authority, patience, recorder, batching, other);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, other);
     }
 
     /** Leaves the token out, so that it reaches no log. */

@@ -1,7 +1,7 @@
 package dev.tollgate.client;
 
+import dev.tollgate.client.Transport.Connection;
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpClientConnection;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,17 +25,18 @@ final class Connections {
         Call.Pace pace();
 
         /** The future succeeds when the response has ended. */
-        Future<?> use(HttpClientConnection connection);
+        Future<?> use(Connection connection);
 
         void refuse(String why);
     }
 
     private final URI node;
+    private final Loop loop;
     private final Transport transport;
     private final Consumer<Throwable> dialFailed;
     private final Dials dials;
-    private final Map<HttpClientConnection, Long> closeAtUs = new HashMap<>();
-    private final Deque<HttpClientConnection> idle = new ArrayDeque<>();
+    private final Map<Connection, Long> closeAtUs = new HashMap<>();
+    private final Deque<Connection> idle = new ArrayDeque<>();
     /** In the order of the paces, so renewals come first. */
     private final Map<Call.Pace, Deque<User>> waiting = new EnumMap<>(Call.Pace.class);
 
@@ -43,8 +44,9 @@ final class Connections {
     private int dialling;
     private boolean closed;
 
-    Connections(URI node, Transport transport, Consumer<Throwable> dialFailed) {
+    Connections(URI node, Loop loop, Transport transport, Consumer<Throwable> dialFailed) {
         this.node = node;
+        this.loop = loop;
         this.transport = transport;
         this.dialFailed = dialFailed;
         dials = Dials.to(node);
@@ -101,7 +103,7 @@ final class Connections {
                 if (!idle.isEmpty()) {
                     lend(idle.pop(), users.remove());
                 } else {
-                    if (++unserved > dialling && dials.begin(busy(pace) == 0)) {
+                    if (++unserved > dialling && dials.begin(busy(pace) == 0, loop.micros())) {
                         dial();
                     }
                     break;
@@ -110,9 +112,9 @@ final class Connections {
         }
     }
 
-    private void lend(HttpClientConnection connection, User user) {
+    private void lend(Connection connection, User user) {
         busy.merge(user.pace(), 1, Integer::sum);
-        closeAtUs.put(connection, ClientClock.micros() + user.pace().timeoutS * 1_000_000L + GRACE_US);
+        closeAtUs.put(connection, loop.micros() + user.pace().timeoutS * 1_000_000L + GRACE_US);
         user.use(connection).onComplete(ended -> {
             busy.merge(user.pace(), -1, Integer::sum);
             if (ended.succeeded() && closeAtUs.containsKey(connection)) {
@@ -123,8 +125,8 @@ final class Connections {
         });
     }
 
-    private void rest(HttpClientConnection connection) {
-        closeAtUs.put(connection, ClientClock.micros() + IDLE_US);
+    private void rest(Connection connection) {
+        closeAtUs.put(connection, loop.micros() + IDLE_US);
         idle.push(connection);
         serve();
     }
@@ -133,23 +135,22 @@ final class Connections {
         dialling++;
         transport.connect(node).onComplete(this::dialled, fault -> {
             dialling--;
-            dials.failed();
+            dials.failed(loop.micros());
             dialFailed.accept(fault);
         });
     }
 
-    private void dialled(HttpClientConnection connection) {
+    private void dialled(Connection connection) {
         dialling--;
         dials.succeeded();
-        // Failures reach whoever uses the connection through its request.
-        connection.exceptionHandler(fault -> {}).closeHandler(gone -> drop(connection));
+        connection.onClosed(() -> drop(connection));
         rest(connection);
         if (closed) {
             drop(connection);
         }
     }
 
-    private void drop(HttpClientConnection connection) {
+    private void drop(Connection connection) {
         if (closeAtUs.remove(connection) != null) {
             idle.remove(connection);
             dials.closed();

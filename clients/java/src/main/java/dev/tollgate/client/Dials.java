@@ -32,8 +32,8 @@ final class Dials {
     }
 
     /** A pace that has no connection at all may pass the cap, so that no client and no renewal is shut out. */
-    synchronized boolean begin(boolean firstOfItsPace) {
-        if (dialling >= mostAtOnce || paused() || (connections >= mostConnections && !firstOfItsPace)) {
+    synchronized boolean begin(boolean firstOfItsPace, long nowUs) {
+        if (dialling >= mostAtOnce || paused(nowUs) || (connections >= mostConnections && !firstOfItsPace)) {
             return false;
         }
         dialling++;
@@ -41,8 +41,8 @@ final class Dials {
         return true;
     }
 
-    synchronized boolean paused() {
-        return ClientClock.micros() < pausedUntilUs;
+    synchronized boolean paused(long nowUs) {
+        return nowUs < pausedUntilUs;
     }
 
     synchronized void succeeded() {
@@ -50,10 +50,10 @@ final class Dials {
         pauseUs = FIRST_PAUSE_US;
     }
 
-    synchronized void failed() {
+    synchronized void failed(long nowUs) {
         dialling--;
         connections--;
-        pausedUntilUs = ClientClock.micros() + ThreadLocalRandom.current().nextLong(pauseUs / 2, pauseUs);
+        pausedUntilUs = nowUs + ThreadLocalRandom.current().nextLong(pauseUs / 2, pauseUs);
         pauseUs = Math.min(LONGEST_PAUSE_US, 2 * pauseUs);
     }
 

@@ -2,7 +2,6 @@ package dev.tollgate.client;
 
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryId;
-import io.vertx.core.Context;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,44 +9,54 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Picks a node for each call, and sends the call again until it has an answer. It runs on one event loop. */
 final class Dispatcher {
-    private static final long WATCH_MS = 50;
+    private static final long WATCH_US = 50_000;
     private static final long FIRST_PAUSE_US = 25_000;
     private static final long LONGEST_PAUSE_US = 800_000;
     /** How long a call avoids a node that failed it without a Retry-After. */
     private static final long AVOID_US = 250_000;
     /** Two nodes that each take this long to fail could pass a call to and fro, while a third is sound. */
     private static final long STALL_US = 500_000;
-    /** A submit that is pending this long after its max_wait_s tries another node. */
-    private static final long OVERDUE_US = 5_000_000;
 
     /** The site stands for the ID's home, so that a cell that is down holds up no other cell's calls. */
     private record LaneKey(
             NodeState node, Call.Pace pace, @Nullable String site) {}
 
-    private final Context context;
+    private final Loop loop;
     private final ClientOptions options;
-    private final Transport transport;
     private final List<NodeState> nodes;
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
     private final Set<Call> open = new HashSet<>();
+    private long answeredUs = Long.MIN_VALUE;
     private boolean closed;
 
-    Dispatcher(Context context, ClientOptions options) {
-        this.context = context;
+    Dispatcher(Loop loop, Transport transport, ClientOptions options) {
+        this.loop = loop;
         this.options = options;
-        transport = new Transport(context.owner(), options);
         nodes = options.urls().stream()
-                .map(url -> new NodeState(url, transport))
+                .map(url -> new NodeState(url, loop, transport))
                 .toList();
-        context.owner().setPeriodic(WATCH_MS, timer -> nodes.forEach(node -> node.watch(ClientClock.micros())));
+        loop.every(WATCH_US, () -> nodes.forEach(node -> node.watch(loop.micros(), answeredUs)));
+    }
+
+    /** Any thread may call it. */
+    CompletableFuture<Reply> ask(Call call) {
+        loop.execute(() -> start(call));
+        return call.answer;
+    }
+
+    /** The answers to the completions and cancellations that are under way. */
+    List<CompletableFuture<Reply>> endings() {
+        return open.stream().filter(Call::endsALease).map(call -> call.answer).toList();
     }
 
     void start(Call call) {
+        call.startedUs = loop.micros();
         if (closed) {
             fail(call, "The client is closed.");
         } else {
@@ -67,7 +76,7 @@ final class Dispatcher {
             open.remove(call);
             return;
         }
-        long nowUs = ClientClock.micros();
+        long nowUs = loop.micros();
         NodeState node = choose(call, nowUs);
         if (call.barredUntilUs(node) > nowUs) {
             sendLater(call, call.barredUntilUs(node) - nowUs);
@@ -76,12 +85,7 @@ final class Dispatcher {
         lanes.computeIfAbsent(
                         new LaneKey(node, call.pace, QueryId.siteOf(call.id)),
                         key -> new Lane(
-                                context,
-                                transport,
-                                node,
-                                call.pace,
-                                options.batching(),
-                                (sent, reply) -> replied(node, sent, reply)))
+                                loop, node, call.pace, options.batching(), (sent, reply) -> replied(node, sent, reply)))
                 .add(call);
     }
 
@@ -103,18 +107,19 @@ final class Dispatcher {
     }
 
     private void replied(NodeState node, Call call, Reply reply) {
-        long nowUs = ClientClock.micros();
+        long nowUs = loop.micros();
         record(node, call, reply, nowUs);
         if (reply.status() == 429) {
             node.answeredOverloaded(nowUs);
         }
-        boolean waiting = reply.status() == 202 && call.query() != null;
-        if (waiting && nowUs < call.dueUs() + OVERDUE_US) {
-            call.pace = Call.Pace.WAITING;
+        if (reply.status() == 202 && call.awaitsDecision()) {
+            call.waitingAtUs = nowUs;
+            call.pace = call.operation == null ? call.pace : Call.Pace.WAITING;
             sendLater(call, call.sentUs + FIRST_PAUSE_US - nowUs);
-        } else if (waiting || (reply.inconclusive() && !shed(call, reply))) {
+        } else if (reply.inconclusive() && !shed(call, reply)) {
             retry(node, call, reply, nowUs);
         } else {
+            answeredUs = nowUs;
             open.remove(call);
             call.answer.complete(reply);
         }
@@ -149,9 +154,9 @@ final class Dispatcher {
             return;
         }
         if (pauseUs <= 0) {
-            context.runOnContext(turn -> send(call));
+            loop.execute(() -> send(call));
         } else {
-            context.owner().setTimer(pauseUs / 1000 + 1, timer -> send(call));
+            loop.after(pauseUs, () -> send(call));
         }
     }
 

@@ -1,9 +1,10 @@
 package dev.tollgate.client;
 
+import dev.tollgate.client.Transport.Response;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpClientResponse;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -21,20 +22,24 @@ final class Flight {
     private final BitSet replied = new BitSet();
     private boolean landed;
 
-    Flight(NodeState node, List<Call> calls, BiConsumer<Call, Reply> replies) {
+    Flight(NodeState node, List<Call> calls, BiConsumer<Call, Reply> replies, long nowUs) {
         this.node = node;
         this.calls = calls;
         this.replies = replies;
-        long nowUs = ClientClock.micros();
         calls.forEach(call -> call.sentUs = nowUs);
         deadlineUs = nowUs + calls.get(0).pace.timeoutS * 1_000_000L + SLACK_US;
     }
 
     /** The future completes with the response, which may be long after the flight was abandoned. */
-    Future<?> start(Future<HttpClientResponse> response, boolean batch) {
+    Future<?> start(Future<Response> response, boolean batch) {
         node.departed(this);
         return response.compose(head -> read(head, batch))
                 .onComplete(done -> abandon("the reply left the call out"), this::failed);
+    }
+
+    /** Those whose answers are not here yet, though they do not wait for room. */
+    int dueCalls() {
+        return calls.get(0).pace == Call.Pace.WAITING ? 0 : calls.size() - replied.cardinality();
     }
 
     private void failed(Throwable fault) {
@@ -44,22 +49,20 @@ final class Flight {
         }
     }
 
-    private Future<?> read(HttpClientResponse response, boolean batch) {
-        node.heard();
-        if (!batch || response.statusCode() != 200) {
-            return response.body().map(body -> replyToAll(response, body.getBytes()));
+    private Future<?> read(Response response, boolean batch) {
+        node.responded();
+        if (!batch || response.status() != 200) {
+            return response.body().map(body -> replyToAll(response, body));
         }
         BatchReplies results = new BatchReplies(this::reply);
-        if (String.valueOf(response.getHeader("Content-Type")).startsWith(Transport.STREAMED)) {
-            response.handler(piece -> readLines(results, piece.getBytes()));
-            return response.end();
+        if (String.valueOf(response.header("Content-Type")).startsWith(Transport.STREAMED)) {
+            return response.stream(piece -> readLines(results, piece));
         }
-        return response.body().map(body -> readWhole(results, body.getBytes()));
+        return response.body().map(body -> readWhole(results, body));
     }
 
     private void readLines(BatchReplies results, byte[] piece) {
         try {
-            node.heard();
             results.readLines(piece);
         } catch (IOException notOurs) {
             abandon(Reply.FOREIGN);
@@ -75,12 +78,12 @@ final class Flight {
         }
     }
 
-    private Flight replyToAll(HttpClientResponse response, byte[] body) {
-        String retryAfter = response.getHeader("Retry-After");
+    private Flight replyToAll(Response response, byte[] body) {
+        String retryAfter = response.header("Retry-After");
         double retryAfterS = retryAfter != null && retryAfter.matches("[0-9]{1,6}") ? Integer.parseInt(retryAfter) : 0;
         try {
             replyToRest(Reply.read(
-                    response.statusCode(), Json.TOLERANT.createParser(body), calls.get(0).replyType, retryAfterS));
+                    response.status(), Json.TOLERANT.createParser(body), calls.get(0).replyType, retryAfterS));
         } catch (IOException notText) {
             replyToRest(Reply.none(Reply.FOREIGN));
         }
@@ -90,7 +93,13 @@ final class Flight {
     private void reply(Reply reply, int index) {
         if (index >= 0 && index < calls.size() && !replied.get(index)) {
             replied.set(index);
-            replies.accept(calls.get(index), reply);
+            Call call = calls.get(index);
+            Reply checked = reply.about(call.id);
+            // A node that is cut off from its cell still sends its 503s, and the documents that it holds itself.
+            if (!call.id.isEmpty() && checked.status() != Exchange.NO_REPLY && checked.status() < 500) {
+                node.heard();
+            }
+            replies.accept(call, checked);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Remembers how each site's new IDs should end. A busy client asks again in the background, and never waits for that. */
 final class Homes {
@@ -18,15 +19,17 @@ final class Homes {
     private record Asked(long atUs, CompletableFuture<String> suffix, CompletableFuture<String> meanwhile) {}
 
     private final Map<String, Asked> bySite = new ConcurrentHashMap<>();
+    private final LongSupplier clockUs;
     private final Function<String, CompletableFuture<Home>> get;
 
     /** The function reads a path. */
-    Homes(Function<String, CompletableFuture<Home>> get) {
+    Homes(LongSupplier clockUs, Function<String, CompletableFuture<Home>> get) {
+        this.clockUs = clockUs;
         this.get = get;
     }
 
     CompletableFuture<String> suffixOf(String site) {
-        long now = ClientClock.micros();
+        long now = clockUs.getAsLong();
         Asked asked = bySite.compute(site, (same, last) -> {
             if (last != null && (!last.suffix.isDone() || now - last.atUs < ASK_AGAIN_US)) {
                 return last;

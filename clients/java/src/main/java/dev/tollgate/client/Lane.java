@@ -3,9 +3,7 @@ package dev.tollgate.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Json;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.http.HttpClientConnection;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -28,8 +26,7 @@ final class Lane implements Connections.User {
     private static final int MAX_BATCH_OPS = 1000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
-    private final Context context;
-    private final Transport transport;
+    private final Loop loop;
     private final NodeState node;
     private final BiConsumer<Call, Reply> replies;
     private final Queue<Call> gathered = new ArrayDeque<>();
@@ -37,15 +34,8 @@ final class Lane implements Connections.User {
     private final ClientOptions.Batching batching;
     private int flights;
 
-    Lane(
-            Context context,
-            Transport transport,
-            NodeState node,
-            Call.Pace pace,
-            ClientOptions.Batching batching,
-            BiConsumer<Call, Reply> replies) {
-        this.context = context;
-        this.transport = transport;
+    Lane(Loop loop, NodeState node, Call.Pace pace, ClientOptions.Batching batching, BiConsumer<Call, Reply> replies) {
+        this.loop = loop;
         this.node = node;
         this.pace = pace;
         this.batching = batching;
@@ -63,9 +53,9 @@ final class Lane implements Connections.User {
             case NEVER -> 0;
         };
         if (gatherMs > 0) {
-            context.owner().setTimer(gatherMs, timer -> node.whenFree(this));
+            loop.after(gatherMs * 1000L, () -> node.whenFree(this));
         } else if (pace == Call.Pace.RENEWAL) {
-            context.runOnContext(turn -> node.whenFree(this));
+            loop.execute(() -> node.whenFree(this));
         } else {
             node.whenFree(this);
         }
@@ -77,7 +67,7 @@ final class Lane implements Connections.User {
     }
 
     @Override
-    public Future<?> use(HttpClientConnection connection) {
+    public Future<?> use(Transport.Connection connection) {
         HttpRequest alone = (gathered.size() == 1 && batching != ClientOptions.Batching.ALWAYS)
                         || batching == ClientOptions.Batching.NEVER
                         || pace == Call.Pace.DOCUMENT
@@ -89,11 +79,11 @@ final class Lane implements Connections.User {
         }
         HttpRequest request = alone != null ? alone : batch(calls);
         if (!gathered.isEmpty()) {
-            context.runOnContext(turn -> node.whenFree(this));
+            loop.execute(() -> node.whenFree(this));
         }
         flights++;
-        return new Flight(node, calls, replies)
-                .start(transport.send(connection, node.url, request), alone == null)
+        return new Flight(node, calls, replies, loop.micros())
+                .start(connection.send(request), alone == null)
                 .andThen(ended -> flights--);
     }
 
@@ -102,7 +92,7 @@ final class Lane implements Connections.User {
         List<Call> calls = List.copyOf(gathered);
         gathered.clear();
         for (Call call : calls) {
-            call.sentUs = ClientClock.micros();
+            call.sentUs = loop.micros();
             replies.accept(call, Reply.none(why));
         }
     }

@@ -3,7 +3,8 @@ package dev.tollgate.client;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.QueryRecord;
 import java.util.HashSet;
-import java.util.Locale;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -12,17 +13,17 @@ import org.jspecify.annotations.Nullable;
 /** Renews leases, and tells their holders when they cannot be relied on. It runs on the client's event loop. */
 final class LeaseKeeper {
     /** Keeps a cell that extends nothing, such as a fenced one, from being asked in a tight loop. */
-    private static final long LEAST_GAP_US = 150_000;
+    static final long LEAST_GAP_US = 150_000;
 
-    private static final String TOO_LATE = "The lease could not be renewed in time.";
-
+    private final Loop loop;
     private final Dispatcher dispatcher;
     private final Alarms alarms;
     private final Set<AtomicReference<@Nullable Reservation>> held = new HashSet<>();
 
-    LeaseKeeper(Dispatcher dispatcher, Alarms alarms) {
+    LeaseKeeper(Loop loop, Dispatcher dispatcher) {
+        this.loop = loop;
         this.dispatcher = dispatcher;
-        this.alarms = alarms;
+        alarms = new Alarms(loop);
     }
 
     void keep(Reservation reservation) {
@@ -32,13 +33,13 @@ final class LeaseKeeper {
         }
     }
 
-    void close() {
-        Set.copyOf(held).forEach(hold -> ifKept(hold, reservation -> reservation.lose("The client was closed.")));
+    List<Reservation> kept() {
+        return held.stream().map(AtomicReference::get).filter(Objects::nonNull).toList();
     }
 
     /** Two thirds of the promise are left for retries. */
     private void schedule(Reservation reservation) {
-        long nowUs = ClientClock.micros();
+        long nowUs = loop.micros();
         long gapUs = Math.max(LEAST_GAP_US, (reservation.promisedUntilUs() - nowUs) / 3);
         AtomicReference<@Nullable Reservation> hold = reservation.whileKept;
         alarms.by(Math.min(nowUs + gapUs, reservation.promisedUntilUs()), () -> ifKept(hold, this::renew));
@@ -55,7 +56,7 @@ final class LeaseKeeper {
 
     private void renew(Reservation reservation) {
         if (!reservation.mayRun()) {
-            reservation.lose(TOO_LATE);
+            reservation.lose(Reservation.TOO_LATE);
             held.remove(reservation.whileKept);
             return;
         }
@@ -63,7 +64,7 @@ final class LeaseKeeper {
         Call call = Call.about(Op.RENEW, reservation.id(), null);
         alarms.by(promisedUntilUs, () -> {
             if (reservation.promisedUntilUs() == promisedUntilUs) {
-                reservation.lose(TOO_LATE);
+                reservation.lose(Reservation.TOO_LATE);
                 call.answer.cancel(false);
             }
         });
@@ -83,13 +84,9 @@ final class LeaseKeeper {
         QueryRecord record = reply.record();
         if (record != null) {
             if (!reservation.mayRun()) {
-                reservation.lose(TOO_LATE);
+                reservation.lose(Reservation.TOO_LATE);
             }
             reservation.update(record, askedUs);
-            if (!record.held() && record.lease() != null) {
-                String state = record.lease().state().name().toLowerCase(Locale.ROOT);
-                reservation.lose("The lease has ended: " + state + ".");
-            }
         }
         if (reservation.kept()) {
             schedule(reservation);

@@ -1,5 +1,7 @@
 package dev.tollgate.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
@@ -38,6 +40,26 @@ record Reply(int status, @Nullable Object body, String detail, double retryAfter
     @Nullable
     QueryRecord record() {
         return body instanceof QueryRecord record ? record : null;
+    }
+
+    /** Another ID's record, as from a faulty proxy, counts as no reply. The ID is empty if any will do. */
+    Reply about(String id) {
+        QueryRecord record = record();
+        return record == null || id.isEmpty() || record.id().equals(id) ? this : none("the reply is about another ID");
+    }
+
+    /** Throws a {@link TollgateException} unless the status is 200. */
+    <T> T body(Class<T> type) {
+        if (status != 200) {
+            throw refusal();
+        }
+        return type.cast(requireNonNull(body));
+    }
+
+    /** The record, even that of a lease that has ended. */
+    QueryRecord anyRecord() {
+        QueryRecord record = record();
+        return record != null ? record : body(QueryRecord.class);
     }
 
     /** Whether it says nothing about the outcome, so that the call must be sent again. */

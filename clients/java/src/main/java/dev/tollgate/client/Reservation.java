@@ -9,39 +9,50 @@ import dev.tollgate.model.QueryRecord;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
 public final class Reservation implements AutoCloseable {
+    static final String TOO_LATE = "The lease could not be renewed in time.";
+
     private final TollgateClient client;
-    private final boolean own;
+
+    /** Null if it is shared. */
+    private final @Nullable String holder;
+
     private final CompletableFuture<String> lost = new CompletableFuture<>();
+    private volatile boolean own;
     private volatile QueryRecord record;
     private volatile long promisedUntilUs;
     private volatile Consumer<List<String>> onDown = down -> {};
 
-    /** Whether the latest {@link #replace} was admitted. */
-    private volatile CompletableFuture<Boolean> replaced = CompletableFuture.completedFuture(false);
+    /** The latest {@link #replace}, and what it gave if it was admitted. */
+    private volatile @Nullable Handout replacement;
+
+    private volatile @Nullable Reservation successor;
 
     /** The client's only hold on it, so that an ended reservation does not stay in memory until its renewal is due. */
     final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
 
-    Reservation(TollgateClient client, QueryRecord record, long askedUs) {
-        this(client, record, askedUs, true);
-    }
-
-    private Reservation(TollgateClient client, QueryRecord record, long askedUs, boolean own) {
+    Reservation(TollgateClient client, @Nullable String holder, QueryRecord record, long askedUs) {
         this.client = client;
-        this.own = own;
+        this.holder = holder;
         this.record = record;
-        update(record, askedUs);
+        own = !isResumedByAnother(record);
+        extendPromise(record, askedUs);
+        if (!own) {
+            abandon();
+        }
     }
 
     static Reservation ofAnother(TollgateClient client, QueryRecord record) {
-        Reservation reservation = new Reservation(client, record, 0, false);
+        Reservation reservation = new Reservation(client, null, record, 0);
+        reservation.own = false;
         reservation.abandon();
         return reservation;
     }
@@ -75,11 +86,12 @@ public final class Reservation implements AutoCloseable {
 
     /** How long the work may run if no further renewal succeeds. */
     public Duration remaining() {
-        long leftUs = kept() ? promisedUntilUs - ClientClock.micros() : 0;
+        long leftUs = kept() ? promisedUntilUs - client.loop.micros() : 0;
         return Duration.of(Math.max(0, leftUs), ChronoUnit.MICROS);
     }
 
-    /** Completes, with the reason, if the lease ends other than by its holder's wish. The work must then stop. */
+    /** Completes, with the reason, if the lease ends other than by its holder's wish. The work must then stop. A loss that
+     * only the answer to {@link #complete} or {@link #close} shows is told before either returns. */
     public CompletableFuture<String> lost() {
         return lost.copy();
     }
@@ -103,32 +115,28 @@ public final class Reservation implements AutoCloseable {
         if (!own) {
             throw new IllegalStateException(id() + " is another holder's.");
         }
-        CompletableFuture<Reservation> answer = new CompletableFuture<>();
-        replaced = answer.handle((other, fault) -> fault == null && other.record.held());
-        var unused = client.reserve(next.withReplaces(id())).whenComplete((other, fault) -> {
-            if (fault != null) {
-                answer.completeExceptionally(fault);
-                return;
-            }
-            if (other.record.held()) {
-                // The cluster keeps this one's room until it knows that the holder has heard.
-                var unusedCompletion = complete(null);
-            }
-            if (!answer.complete(other)) {
-                var unusedCancel = other.cancel();
-            }
-        });
-        return answer;
+        Handout answer = client.holders.handout(this::succeededBy);
+        var unused = answer.dropped.thenAccept(lost::complete);
+        replacement = answer;
+        return client.holders.reserve(next.withReplaces(id()), answer);
     }
 
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
-        whileKept.set(null);
-        return own && record.held() ? client.complete(id(), actual) : CompletableFuture.completedFuture(record);
+        if (kept() && !mayRun()) {
+            lose(TOO_LATE);
+        }
+        boolean wasKept = kept();
+        return end(() -> client.complete(id(), actual)).thenApply(latest -> {
+            Lease lease = latest.lease();
+            if (wasKept && lease != null && lease.state() != Lease.State.COMPLETED) {
+                lost.complete(ended(lease));
+            }
+            return latest;
+        });
     }
 
     public CompletableFuture<QueryRecord> cancel() {
-        whileKept.set(null);
-        return own && record.held() ? client.cancel(id()) : CompletableFuture.completedFuture(record);
+        return end(() -> client.cancel(id()));
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
@@ -136,11 +144,24 @@ public final class Reservation implements AutoCloseable {
         whileKept.set(null);
     }
 
-    /** Completes the query, unless it has been ended, abandoned or lost, and waits for the answer. */
+    /**
+     * Completes the query, or the last of those that replaced it, and waits for the answer. One that has been ended or
+     * abandoned is left alone, and one that was lost is cancelled with no wait.
+     */
     @Override
     public void close() {
-        if (whileKept.get() != null) {
-            record = BlockingClient.await(complete(null));
+        Reservation last = this;
+        for (Reservation next = this; next != null; next = next.successor) {
+            last = next;
+            Handout undecided = next.replacement;
+            if (undecided != null) {
+                undecided.cancel(false);
+            }
+        }
+        if (last.whileKept.get() != null) {
+            client.loop.await(last.complete(null));
+        } else if (last.lost.isDone()) {
+            var unused = last.cancel();
         }
     }
 
@@ -152,29 +173,88 @@ public final class Reservation implements AutoCloseable {
         return promisedUntilUs;
     }
 
-    /** Only the client's thread calls it. */
+    /** Takes the answer to a renewal. Only the client's thread calls it. */
     void update(QueryRecord latest, long askedUs) {
-        if (latest.lease() != null) {
-            promisedUntilUs =
-                    Math.max(promisedUntilUs, askedUs + (long) (latest.lease().remainingS() * 1e6));
+        if (!record.held()) {
+            return;
         }
         List<String> before = down();
         record = latest;
-        if (latest.held() && !before.equals(down())) {
-            // A listener that throws must not end the renewals.
-            var unused = CompletableFuture.completedFuture(down()).thenAccept(onDown);
+        if (isResumedByAnother(latest)) {
+            own = false;
+            lose("Another holder has resumed the query.");
+        } else if (latest.held()) {
+            extendPromise(latest, askedUs);
+            if (!before.equals(down())) {
+                // A listener that throws must not end the renewals.
+                var unused = CompletableFuture.completedFuture(down()).thenAccept(onDown);
+            }
+        } else if (latest.lease() != null) {
+            lose(ended(latest.lease()));
         }
     }
 
     void lose(String why) {
-        if (whileKept.getAndSet(null) != null) {
-            // A renewal can hear of a replacement before its submit does.
-            boolean completed = record.lease() != null && record.lease().state() == Lease.State.COMPLETED;
-            var unused = (completed ? replaced : CompletableFuture.completedFuture(false)).thenAccept(ownWish -> {
-                if (!ownWish) {
-                    lost.complete(why);
-                }
-            });
+        if (whileKept.getAndSet(null) == null) {
+            return;
         }
+        Handout undecided = replacement;
+        if (undecided == null || record.lease() == null || record.lease().state() != Lease.State.COMPLETED) {
+            lost.complete(why);
+            return;
+        }
+        // A renewal can hear of a replacement before its submit does.
+        var unused = undecided.settled.thenRun(() -> {
+            if (successor == null) {
+                lost.complete(why);
+            }
+        });
+    }
+
+    /** The holder is gone, or about to be. */
+    CompletableFuture<QueryRecord> giveUp(String why) {
+        lose(why);
+        return cancel();
+    }
+
+    private void succeededBy(Reservation next) {
+        if (next.kept()) {
+            successor = next;
+            abandon();
+            // The cluster keeps this one's room until it knows that the holder has heard.
+            var unused = client.complete(id(), null).thenApply(latest -> record = latest);
+        }
+    }
+
+    /** Once its promise has run out, another holder may be running the query, and must not be disturbed. */
+    private CompletableFuture<QueryRecord> end(Supplier<CompletableFuture<QueryRecord>> ending) {
+        whileKept.set(null);
+        if (!own || !record.held()) {
+            return CompletableFuture.completedFuture(record);
+        }
+        CompletableFuture<QueryRecord> ended = holder == null || client.loop.micros() < promisedUntilUs
+                ? ending.get()
+                : client.get(id()).thenCompose(found -> {
+                    QueryRecord latest = found.record();
+                    own = latest == null || !isResumedByAnother(latest);
+                    return own ? ending.get() : CompletableFuture.completedFuture(latest);
+                });
+        return client.holders.beforeClosing(ended.thenApply(latest -> record = latest));
+    }
+
+    private boolean isResumedByAnother(QueryRecord latest) {
+        Lease.Resumed resumed = latest.lease() == null ? null : latest.lease().resumed();
+        return resumed != null && !resumed.holder().equals(holder);
+    }
+
+    private void extendPromise(QueryRecord latest, long askedUs) {
+        if (own && latest.lease() != null) {
+            promisedUntilUs =
+                    Math.max(promisedUntilUs, askedUs + (long) (latest.lease().remainingS() * 1e6));
+        }
+    }
+
+    private static String ended(Lease lease) {
+        return "The lease has ended: " + lease.state().name().toLowerCase(Locale.ROOT) + ".";
     }
 }

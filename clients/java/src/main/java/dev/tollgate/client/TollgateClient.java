@@ -1,29 +1,19 @@
 package dev.tollgate.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange.Op;
-import dev.tollgate.model.Holder;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TopologyView;
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.dns.AddressResolverOptions;
-import io.vertx.core.file.FileSystemOptions;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +23,10 @@ import org.jspecify.annotations.Nullable;
  * the thread that also renews the leases, so whatever blocks belongs in a stage with an executor of its own.
  */
 public final class TollgateClient implements AutoCloseable {
-    /** All clients of a process share these daemon threads, and each client keeps to one of them. */
-    private static final Vertx LOOPS = Vertx.vertx(new VertxOptions()
-            // Otherwise a host that moves is never found again.
-            .setAddressResolverOptions(new AddressResolverOptions()
-                    .setHostsRefreshPeriodUnit(TimeUnit.SECONDS)
-                    .setHostsRefreshPeriod(1)
-                    .setCacheMaxTimeToLive(30))
-            .setUseDaemonThread(true)
-            .setEventLoopPoolSize(Math.min(8, Runtime.getRuntime().availableProcessors()))
-            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-
     private static final int EVENTS_PER_PAGE = 5000;
+
+    /** After this a release is left to the lease's expiry, so that an outage does not hold up a program's end. */
+    private static final long LONGEST_CLOSE_US = 5_000_000;
 
     /**
      * What a read found.
@@ -56,25 +38,24 @@ public final class TollgateClient implements AutoCloseable {
 
     private record EventPage(List<Event> events) {}
 
-    private final Context context;
+    final Loop loop;
+    final Holders holders;
     private final Dispatcher dispatcher;
-    private final LeaseKeeper keeper;
-    private final HolderNames holders = new HolderNames();
-    private final Homes homes = new Homes(path -> request("GET", path, null, Home.class));
+    private final Homes homes;
     private final AtomicBoolean closed = new AtomicBoolean();
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
-    private TollgateClient(Context context, ClientOptions options) {
-        this.context = context;
-        dispatcher = new Dispatcher(context, options);
-        keeper = new LeaseKeeper(dispatcher, new Alarms(LOOPS));
+    TollgateClient(Loop loop, Transport transport, ClientOptions options) {
+        this.loop = loop;
+        dispatcher = new Dispatcher(loop, transport, options);
+        holders = new Holders(this, dispatcher, options.patience());
+        homes = new Homes(loop::micros, path -> request("GET", path, null, Home.class));
     }
 
     /** Connections are made when calls need them. */
     public static TollgateClient connect(ClientOptions options) {
-        CompletableFuture<TollgateClient> client = new CompletableFuture<>();
-        LOOPS.deployVerticle(context -> Future.succeededFuture(client.complete(new TollgateClient(context, options))))
-                .onFailure(client::completeExceptionally);
-        return BlockingClient.await(client);
+        return VertxLoop.start(loop ->
+                new TollgateClient(loop, new HttpTransport(loop.context().owner(), options), options));
     }
 
     public BlockingClient blocking() {
@@ -83,25 +64,29 @@ public final class TollgateClient implements AutoCloseable {
 
     /**
      * Submits the query and, if it is admitted, keeps its lease until the reservation is ended. Of all the calls with
-     * one ID, in any process, at most one may run. A call that repeats an unanswered one counts as that call.
+     * one ID, in any process, at most one may run. A call that repeats an unanswered one counts as that call. Cancelling
+     * the future withdraws the query.
      */
     public CompletableFuture<Reservation> reserve(Query query) {
-        if (Holder.isNamed(query)) {
-            return reserve(query, Holder.unnamed(query), () -> {});
-        }
-        String holder = holders.take(query.id());
-        return reserve(Holder.named(query, holder), query, () -> holders.keepForRetry(query.id(), holder));
+        return holders.reserve(query, holders.handout(decided -> {}));
     }
 
     /** As {@link #reserve}, but every caller with this ID and query is told that it may run. */
     public CompletableFuture<Reservation> reserveShared(Query query) {
-        Call submit = Call.submit(query);
-        return kept(start(submit).thenCompose(reply -> withFreshLease(query, reply, submit.sentUs)));
+        return holders.reserveShared(query);
     }
 
-    /** Takes over the lease of a query that was admitted earlier, as after a restart. It may have ended. */
+    /**
+     * Takes over a query that was submitted earlier, as after a restart. It waits for the query's decision, and until
+     * whatever was promised to an earlier holder has run out. That holder loses its lease. The query may have ended.
+     */
     public CompletableFuture<Reservation> resume(String id) {
-        return kept(renewed(id));
+        return holders.resume(id);
+    }
+
+    /** Keeps the lease of work that is already running, beside any other caller that shares it. It may have ended. */
+    public CompletableFuture<Reservation> resumeShared(String id) {
+        return holders.resumeShared(id);
     }
 
     /** An ID that no query has had: the prefix, a random tag, and the site with a home that answers. */
@@ -116,27 +101,28 @@ public final class TollgateClient implements AutoCloseable {
 
     /** Asks for a decision. The caller renews and ends an admission itself. */
     public CompletableFuture<QueryRecord> submit(Query query) {
-        return start(Call.submit(query)).thenApply(reply -> body(reply, QueryRecord.class));
+        return dispatcher.ask(Call.submit(query)).thenApply(reply -> reply.body(QueryRecord.class));
     }
 
     public CompletableFuture<Lookup> get(String id) {
-        return start(Call.about(Op.GET, id, null))
+        return dispatcher
+                .ask(Call.about(Op.GET, id, null))
                 .thenApply(reply -> reply.status() == 404 || reply.status() == 202
                         ? new Lookup(null, reply.status() == 202)
-                        : new Lookup(body(reply, QueryRecord.class), false));
+                        : new Lookup(reply.body(QueryRecord.class), false));
     }
 
     /** If the lease has ended, the record says so. */
     public CompletableFuture<QueryRecord> renew(String id) {
-        return start(Call.about(Op.RENEW, id, null)).thenApply(TollgateClient::recordOf);
+        return dispatcher.ask(Call.about(Op.RENEW, id, null)).thenApply(Reply::anyRecord);
     }
 
     public CompletableFuture<QueryRecord> complete(String id, @Nullable Actual actual) {
-        return start(Call.about(Op.COMPLETE, id, actual)).thenApply(TollgateClient::recordOf);
+        return dispatcher.ask(Call.about(Op.COMPLETE, id, actual)).thenApply(Reply::anyRecord);
     }
 
     public CompletableFuture<QueryRecord> cancel(String id) {
-        return start(Call.about(Op.CANCEL, id, null)).thenApply(TollgateClient::recordOf);
+        return dispatcher.ask(Call.about(Op.CANCEL, id, null)).thenApply(Reply::anyRecord);
     }
 
     /** What would be decided now. Nothing is recorded or reserved. */
@@ -166,92 +152,35 @@ public final class TollgateClient implements AutoCloseable {
     /** Any other request that is safe to repeat, and whose answer is 200 with JSON. */
     public <T> CompletableFuture<T> request(String method, String path, @Nullable Object body, Class<T> replyType) {
         HttpRequest request = new HttpRequest(method, path, body == null ? new byte[0] : Json.bytes(body));
-        return start(Call.document(request, replyType)).thenApply(reply -> body(reply, replyType));
+        return dispatcher.ask(Call.document(request, replyType)).thenApply(reply -> reply.body(replyType));
     }
 
-    /** Open calls fail, and reservations that are still held are lost. */
+    /**
+     * Reservations that are still held are lost and cancelled, and those that are undecided withdrawn. It waits a few
+     * seconds for that, and then all open calls fail. {@link Reservation#abandon} first what should outlive the client.
+     */
     @Override
     public void close() {
-        if (closed.getAndSet(true)) {
-            return;
+        if (!closed.getAndSet(true)) {
+            loop.execute(() -> {
+                loop.after(LONGEST_CLOSE_US, this::stop);
+                var unused = holders.close().thenRunAsync(this::stop, loop);
+            });
         }
-        CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-        context.runOnContext(turn -> {
-            keeper.close();
+        if (loop.mayBlock()) {
+            boolean interrupted = Thread.interrupted();
+            loop.await(stopped.copy());
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void stop() {
+        if (!stopped.isDone()) {
             dispatcher.close();
-            LOOPS.undeploy(context.deploymentID());
+            loop.close();
             stopped.complete(true);
-        });
-        if (!Context.isOnEventLoopThread()) {
-            stopped.join();
         }
-    }
-
-    private CompletableFuture<Reservation> reserve(Query named, Query unnamed, Runnable ifFailed) {
-        Call submit = Call.submit(named);
-        return kept(start(submit)
-                .thenCompose(reply -> reply.status() == 409
-                        // Without the holder's name, only a different query conflicts.
-                        ? submit(unnamed).thenApply(record -> Reservation.ofAnother(this, record))
-                        : withFreshLease(named, reply, submit.sentUs))
-                .whenComplete((reservation, fault) -> {
-                    if (fault != null) {
-                        ifFailed.run();
-                    }
-                }));
-    }
-
-    /** A promise counts from when it was asked for, so little may be left of it after a long wait. */
-    private CompletableFuture<Reservation> withFreshLease(Query query, Reply decided, long askedUs) {
-        Reservation reservation = new Reservation(this, body(decided, QueryRecord.class), askedUs);
-        if (!reservation.kept() || reservation.remaining().toMillis() > query.leaseS() * 500) {
-            return CompletableFuture.completedFuture(reservation);
-        }
-        return renewed(query.id());
-    }
-
-    private CompletableFuture<Reservation> renewed(String id) {
-        Call renew = Call.about(Op.RENEW, id, null);
-        return start(renew).thenApply(reply -> new Reservation(this, recordOf(reply), renew.sentUs));
-    }
-
-    private CompletableFuture<Reservation> kept(CompletableFuture<Reservation> decided) {
-        CompletableFuture<Reservation> result = new CompletableFuture<>();
-        var unused =
-                decided.whenCompleteAsync((reservation, fault) -> handOver(reservation, fault, result), this::onLoop);
-        return result;
-    }
-
-    private void handOver(Reservation reservation, @Nullable Throwable fault, CompletableFuture<Reservation> caller) {
-        if (fault != null) {
-            caller.completeExceptionally(fault);
-            return;
-        }
-        keeper.keep(reservation);
-        if (!caller.complete(reservation)) {
-            // The caller has cancelled the future, so nobody else would end the reservation.
-            var unused = reservation.cancel();
-        }
-    }
-
-    private void onLoop(Runnable task) {
-        context.runOnContext(turn -> task.run());
-    }
-
-    private CompletableFuture<Reply> start(Call call) {
-        onLoop(() -> dispatcher.start(call));
-        return call.answer;
-    }
-
-    private static QueryRecord recordOf(Reply reply) {
-        QueryRecord record = reply.record();
-        return record != null ? record : body(reply, QueryRecord.class);
-    }
-
-    private static <T> T body(Reply reply, Class<T> type) {
-        if (reply.status() != 200) {
-            throw reply.refusal();
-        }
-        return type.cast(requireNonNull(reply.body()));
     }
 }

@@ -23,10 +23,11 @@ class BatchingBenchmark {
         int[] scriptedMs = random.doubles((long) perSecond * SECONDS)
                 .mapToInt(draw -> draw < 0.7 ? 20 + (int) (draw * 150) : draw < 0.995 ? 300 : 1000)
                 .toArray();
-        try (FakeNode node = new FakeNode();
-                TollgateClient client = TollgateClient.connect(ClientOptions.of(List.of(node.url())))) {
+        try (HttpNode served = new HttpNode();
+                TollgateClient client = TollgateClient.connect(ClientOptions.of(List.of(served.url())))) {
+            FakeNode node = served.node;
             node.streams = streamed;
-            node.script = (op, id) -> FakeNode.after(scriptedMs[Integer.parseInt(id)], FakeNode.held(id, 30));
+            node.script = (op, id) -> node.after(scriptedMs[Integer.parseInt(id)], FakeNode.held(id, 30));
             AtomicLong cpuNanos = new AtomicLong();
             long[] addedUs = new long[scriptedMs.length];
             CompletableFuture<?>[] answers = new CompletableFuture<?>[scriptedMs.length];

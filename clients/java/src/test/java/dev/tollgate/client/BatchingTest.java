@@ -30,10 +30,10 @@ class BatchingTest extends ClientRig {
     @ValueSource(booleans = {true, false})
     void aBurstIsBatchedAndEachCallGetsItsOwnRecord(boolean streamed) {
         first.streams = second.streams = streamed;
-        first.script = (op, id) -> FakeNode.after(200 + Math.floorMod(id.hashCode(), 50), FakeNode.held(id, 30));
+        first.script = (op, id) -> first.after(200 + Math.floorMod(id.hashCode(), 50), FakeNode.held(id, 30));
         List<CompletableFuture<QueryRecord>> answers = submit(client(), "q", 2000);
         for (int i = 0; i < answers.size(); i++) {
-            assertThat(answers.get(i).join().id()).isEqualTo("q" + i);
+            assertThat(loop.await(answers.get(i)).id()).isEqualTo("q" + i);
         }
         assertThat(first.batchSizes).anyMatch(size -> size > 1).allMatch(size -> size <= 1000);
     }
@@ -45,21 +45,21 @@ class BatchingTest extends ClientRig {
         List<CompletableFuture<QueryRecord>> stuck = submit(client, "stuck", 500);
         List<CompletableFuture<QueryRecord>> quick = submit(client, "quick", 50);
         assertThat(client.blocking().renew("other").mayRun()).isTrue();
-        quick.forEach(CompletableFuture::join);
+        quick.forEach(loop::await);
         assertThat(stuck).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
-    void aStalledNodeIsNotDialledAgainAndAgain() throws InterruptedException {
+    void aStalledNodeIsNotDialledAgainAndAgain() {
         first.paused = true;
         TollgateClient client = client(options -> options.withUrls(List.of(first.url())));
         List<CompletableFuture<QueryRecord>> answers = new ArrayList<>();
         for (int round = 0; round < 400; round++) {
             answers.addAll(submit(client, "r" + round + "-", 2));
-            Thread.sleep(10);
+            loop.pass(10);
         }
         first.paused = false;
-        answers.forEach(CompletableFuture::join);
+        answers.forEach(loop::await);
         assertThat(first.connections).hasValueLessThan(Dials.to(first.url()).mostConnections);
     }
 

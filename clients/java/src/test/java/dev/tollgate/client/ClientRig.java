@@ -5,21 +5,22 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Timeout;
 
-/** Two fake nodes, and clients that prefer the first. */
-@Timeout(60)
+/** Two fake nodes, and clients that prefer the first, all in virtual time. */
 abstract class ClientRig {
-    final FakeNode first = new FakeNode();
-    final FakeNode second = new FakeNode();
-    final List<Exchange> recorded = new CopyOnWriteArrayList<>();
-    private final List<TollgateClient> clients = new ArrayList<>();
+    final VirtualLoop loop = new VirtualLoop();
+    private final FakeNetwork network = new FakeNetwork(loop);
+    final FakeNode first = node();
+    final FakeNode second = node();
+    final List<Exchange> recorded = new ArrayList<>();
 
     static Query query(String id) {
         return Query.of(id, 60, List.of(Input.of(List.of("a"), 1, 1)));
+    }
+
+    final FakeNode node() {
+        return network.addNode();
     }
 
     TollgateClient client() {
@@ -29,14 +30,6 @@ abstract class ClientRig {
     TollgateClient client(UnaryOperator<ClientOptions> edit) {
         ClientOptions options =
                 ClientOptions.of(List.of(first.url(), second.url())).withRecorder(recorded::add);
-        clients.add(TollgateClient.connect(edit.apply(options)));
-        return clients.get(clients.size() - 1);
-    }
-
-    @AfterEach
-    void stop() {
-        clients.forEach(TollgateClient::close);
-        first.close();
-        second.close();
+        return new TollgateClient(loop, network, edit.apply(options));
     }
 }

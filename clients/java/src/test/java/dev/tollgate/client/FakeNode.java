@@ -8,40 +8,53 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServer;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
-/** A node on loopback whose answers a test scripts. By default it admits everything, and promises 30 s. */
-final class FakeNode implements AutoCloseable {
+/** A node whose answers a test scripts. By default it admits everything, and promises 30 s. */
+final class FakeNode {
     record Answer(int status, Object body, int retryAfterS) {}
 
     record Asked(String op, String id, long atUs) {}
 
-    private static final Vertx VERTX = Vertx.vertx();
+    interface Responder {
+        void begin(int status, Map<String, String> headers);
+
+        void write(String text);
+
+        void end();
+    }
+
+    /** What clients have learned of an address is shared by the whole process. */
+    private static final AtomicInteger NODES = new AtomicInteger();
 
     final List<Asked> asked = Collections.synchronizedList(new ArrayList<>());
     final List<Integer> batchSizes = Collections.synchronizedList(new ArrayList<>());
-    volatile BiFunction<String, String, Future<Answer>> script = (op, id) -> held(id, 30);
     final AtomicInteger connections = new AtomicInteger();
+
+    /** By ID: the first query that came alone, and the last holder that resumed it. */
+    final Map<String, JsonNode> queries = new HashMap<>();
+
+    final Map<String, String> resumedBy = new HashMap<>();
+    volatile BiFunction<String, String, Future<Answer>> script = (op, id) -> held(id, 30);
+    volatile Supplier<Future<Answer>> health = () -> problem(200, 0);
     volatile boolean paused;
-    volatile boolean cellCommits = true;
+    volatile boolean dead;
     volatile boolean streams = true;
-    volatile String authorization = "";
-    private final HttpServer server = VERTX.createHttpServer()
-            .connectionHandler(connection -> connections.incrementAndGet())
-            .requestHandler(request -> request.body().onSuccess(body -> serve(request, body)))
-            .listen(0, "127.0.0.1")
-            .await();
+    volatile Throwable handshakeFault;
+    private final URI url = URI.create("http://node-" + NODES.incrementAndGet() + ".invalid");
+    private final Loop loop;
+
+    FakeNode(Loop loop) {
+        this.loop = loop;
+    }
 
     static Future<Answer> held(String id, double remainingS) {
         return record(200, id, new Lease(Lease.State.HELD, remainingS));
@@ -61,70 +74,85 @@ final class FakeNode implements AutoCloseable {
         return Promise.<Answer>promise().future();
     }
 
-    static Future<Answer> after(long millis, Future<Answer> answer) {
-        return VERTX.timer(millis).compose(rung -> answer);
+    Future<Answer> after(long millis, Future<Answer> answer) {
+        Promise<Answer> later = Promise.promise();
+        loop.after(millis * 1000, () -> answer.onComplete(later));
+        return later.future();
     }
 
     URI url() {
-        return URI.create("http://127.0.0.1:" + server.actualPort());
+        return url;
     }
 
     List<String> ops() {
-        return List.copyOf(asked).stream().map(Asked::op).toList();
+        return asked.stream().map(Asked::op).toList();
     }
 
-    @Override
-    public void close() {
-        server.close().await();
+    List<String> endings() {
+        return asked.stream()
+                .filter(one -> one.op().matches("complete|cancel"))
+                .map(one -> one.op() + " " + one.id())
+                .toList();
     }
 
-    private void serve(HttpServerRequest request, Buffer body) {
-        String[] path = request.path().split("/", -1);
-        authorization = String.valueOf(request.getHeader("Authorization"));
+    void serve(HttpRequest request, Responder responder) {
+        String[] path = request.path().replaceFirst("\\?.*", "").split("/", -1);
         if (paused) {
-            VERTX.setTimer(50, timer -> serve(request, body));
-            return;
-        }
-        if (path[1].equals("live")) {
-            request.response().end("alive");
+            loop.after(50_000, () -> serve(request, responder));
+        } else if (path[1].equals("live")) {
+            respond(responder, problem(200, 0));
         } else if (path[1].equals("health")) {
-            if (cellCommits) {
-                request.response().end("ok");
-            }
+            respond(responder, health.get());
         } else if (path[2].equals("batch")) {
-            batch(
-                    request.response(),
-                    Json.parseReply(body.getBytes(), JsonNode.class).get("ops"));
+            batch(responder, Json.parseReply(request.body(), JsonNode.class).get("ops"));
         } else {
-            String op = path.length > 4 ? path[4] : request.method().name().equals("PUT") ? "submit" : "get";
-            ask(op, path[3])
-                    .onSuccess(answer -> request.response()
-                            .setStatusCode(answer.status())
-                            .putHeader("Retry-After", Integer.toString(answer.retryAfterS()))
-                            .end(Json.text(answer.body())));
+            String op = path.length > 4 ? path[4] : request.method().equals("PUT") ? "submit" : "get";
+            if (op.equals("submit")) {
+                queries.putIfAbsent(path[3], Json.parseReply(request.body(), JsonNode.class));
+            } else if (op.equals("resume")) {
+                resumedBy.put(
+                        path[3],
+                        Json.parseReply(request.body(), JsonNode.class)
+                                .get("holder")
+                                .asText());
+            }
+            respond(responder, ask(op, path[3]));
         }
     }
 
-    private void batch(HttpServerResponse response, JsonNode ops) {
+    private static void respond(Responder responder, Future<Answer> answered) {
+        answered.onSuccess(answer -> {
+            responder.begin(answer.status(), Map.of("Retry-After", Integer.toString(answer.retryAfterS())));
+            responder.write(Json.text(answer.body()));
+            responder.end();
+        });
+    }
+
+    private void batch(Responder responder, JsonNode ops) {
         batchSizes.add(ops.size());
-        response.setChunked(true).putHeader("Content-Type", streams ? Transport.STREAMED : "application/json");
+        responder.begin(200, Map.of("Content-Type", streams ? Transport.STREAMED : "application/json"));
         List<Future<Map<String, Object>>> results = new ArrayList<>();
         for (JsonNode op : ops) {
             int index = results.size();
             results.add(ask(op.get("op").asText(), op.findValue("id").asText()).map(answer -> {
                 Map<String, Object> result = Map.of("status", answer.status(), "body", answer.body());
                 if (streams) {
-                    response.write(
+                    responder.write(
                             "{\"index\":" + index + "," + Json.text(result).substring(1) + "\n");
                 }
                 return result;
             }));
         }
-        Future.all(results).onSuccess(all -> response.end(streams ? "" : Json.text(Map.of("results", all.list()))));
+        Future.all(results).onSuccess(all -> {
+            if (!streams) {
+                responder.write(Json.text(Map.of("results", all.list())));
+            }
+            responder.end();
+        });
     }
 
     private Future<Answer> ask(String op, String id) {
-        asked.add(new Asked(op, id, ClientClock.micros()));
-        return script.apply(op, id);
+        asked.add(new Asked(op, id, loop.micros()));
+        return op.equals("query") ? Future.succeededFuture(new Answer(200, queries.get(id), 0)) : script.apply(op, id);
     }
 }

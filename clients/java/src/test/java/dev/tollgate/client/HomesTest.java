@@ -10,13 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class HomesTest {
     private final List<CompletableFuture<Home>> asked = new ArrayList<>();
-    private final Homes homes = new Homes(path -> {
+    private long nowUs;
+    private final Homes homes = new Homes(() -> nowUs, path -> {
         asked.add(new CompletableFuture<>());
         return asked.get(asked.size() - 1);
     });
 
     @Test
-    void aBusyClientFollowsTheHomeWithoutWaiting() throws InterruptedException {
+    void aBusyClientFollowsTheHomeWithoutWaiting() {
         CompletableFuture<String> first = homes.suffixOf("fra");
         assertThat(homes.suffixOf("fra")).isNotDone();
         asked.get(0).complete(new Home("@fra", "eu"));
@@ -24,7 +25,7 @@ class HomesTest {
 
         while (asked.size() == 1) {
             assertThat(homes.suffixOf("fra")).isCompletedWithValue("@fra");
-            Thread.sleep(100);
+            nowUs += 100_000;
         }
         asked.get(1).complete(new Home("@fra:3", "eu-2"));
         assertThat(homes.suffixOf("fra")).isCompletedWithValue("@fra:3");

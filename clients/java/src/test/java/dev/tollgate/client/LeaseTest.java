@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class LeaseTest extends ClientRig {
     @Test
-    void leasesAreRenewedInBatchesUntilTheyAreCompleted() throws InterruptedException {
+    void leasesAreRenewedInBatchesUntilTheyAreCompleted() {
         first.script = second.script = (op, id) -> op.equals("complete")
                 ? FakeNode.record(200, id, new Lease(Lease.State.COMPLETED, 0))
                 : FakeNode.held(id, 4);
@@ -22,7 +22,7 @@ class LeaseTest extends ClientRig {
         List<Reservation> held = IntStream.range(0, 50)
                 .mapToObj(i -> client.blocking().reserve(query("q" + i).withLeaseS(4)))
                 .toList();
-        Thread.sleep(4500);
+        loop.pass(4500);
         assertThat(held).allMatch(Reservation::mayRun);
         assertThat(first.batchSizes).anyMatch(size -> size > 1);
         held.forEach(Reservation::close);
@@ -47,14 +47,14 @@ class LeaseTest extends ClientRig {
 
     @Test
     void thePromiseCountsFromWhenTheRequestWasSent() {
-        first.script = (op, id) -> FakeNode.after(1000, FakeNode.held(id, 30));
+        first.script = (op, id) -> first.after(1000, FakeNode.held(id, 30));
         assertThat(client().blocking().reserve(query("q")).remaining()).isLessThan(Duration.ofSeconds(29));
     }
 
     @Test
     void anAdmissionWhosePromiseWasSpentWaitingIsRenewedFirst() {
         first.script =
-                (op, id) -> op.equals("submit") ? FakeNode.after(1200, FakeNode.held(id, 1)) : FakeNode.held(id, 30);
+                (op, id) -> op.equals("submit") ? first.after(1200, FakeNode.held(id, 1)) : FakeNode.held(id, 30);
         assertThat(client().blocking().reserve(query("q").withLeaseS(1)).mayRun())
                 .isTrue();
         assertThat(first.ops()).containsExactly("submit", "renew");
@@ -65,10 +65,10 @@ class LeaseTest extends ClientRig {
         first.script = (op, id) -> first.ops().size() < 3
                 ? FakeNode.held(id, 3)
                 : FakeNode.record(409, id, new Lease(Lease.State.CANCELLED, 0));
-        Reservation reservation = client().resume("q").join();
+        Reservation reservation = loop.await(client().resume("q"));
         assertThat(reservation.mayRun()).isTrue();
-        assertThat(reservation.lost().join()).contains("cancelled");
-        assertThat(first.ops()).containsOnly("renew");
+        assertThat(loop.await(reservation.lost())).contains("cancelled");
+        assertThat(first.ops()).containsExactly("resume", "renew", "renew");
     }
 
     @Test
@@ -77,17 +77,17 @@ class LeaseTest extends ClientRig {
                 ? FakeNode.held(id, 3)
                 : FakeNode.record(409, id, new Lease(Lease.State.CANCELLED, 0));
         Reservation reservation = client().blocking().reserve(query("q").withLeaseS(1));
-        assertThat(reservation.lost().join()).contains("cancelled");
+        assertThat(loop.await(reservation.lost())).contains("cancelled");
         assertThat(reservation.mayRun()).isFalse();
     }
 
     @Test
-    void aLeaseThatCannotBeRenewedIsLostForGood() throws InterruptedException {
+    void aLeaseThatCannotBeRenewedIsLostForGood() {
         first.script = second.script =
-                (op, id) -> op.equals("submit") ? FakeNode.held(id, 2) : FakeNode.after(1800, FakeNode.held(id, 30));
+                (op, id) -> op.equals("submit") ? FakeNode.held(id, 2) : first.after(1800, FakeNode.held(id, 30));
         Reservation reservation = client().blocking().reserve(query("q").withLeaseS(1));
-        assertThat(reservation.lost().join()).contains("could not be renewed");
-        Thread.sleep(1000);
+        assertThat(loop.await(reservation.lost())).contains("could not be renewed");
+        loop.pass(1000);
         assertThat(reservation.mayRun()).isFalse();
     }
 
@@ -101,14 +101,13 @@ class LeaseTest extends ClientRig {
     }
 
     @Test
-    void anAdmissionThatNobodyWaitsForIsCancelled() throws InterruptedException {
-        first.script = (op, id) -> FakeNode.after(200, FakeNode.held(id, 30));
+    void anAdmissionThatNobodyWaitsForIsCancelled() {
+        first.script = (op, id) -> first.after(200, FakeNode.held(id, 30));
         CompletableFuture<Reservation> unwanted = client().reserve(query("q"));
+        loop.pass(50);
         unwanted.cancel(false);
-        while (first.asked.size() < 2) {
-            Thread.sleep(10);
-        }
-        assertThat(first.ops()).containsExactly("submit", "cancel");
+        loop.pass(2000);
+        assertThat(first.ops()).containsExactly("submit", "get", "query", "cancel");
     }
 
     @Test
@@ -126,6 +125,7 @@ class LeaseTest extends ClientRig {
 
     private List<String> holders() {
         return recorded.stream()
+                .filter(exchange -> exchange.query() != null)
                 .map(exchange -> exchange.query().labels().get(Holder.LABEL))
                 .distinct()
                 .toList();
@@ -139,7 +139,7 @@ class LeaseTest extends ClientRig {
         Reservation reservation = client().blocking().reserve(query("q").withLeaseS(3));
         CompletableFuture<List<String>> heard = new CompletableFuture<>();
         reservation.onDown(heard::complete);
-        assertThat(heard.join()).isEqualTo(reservation.down()).containsExactly("a");
+        assertThat(loop.await(heard)).isEqualTo(reservation.down()).containsExactly("a");
         assertThat(reservation.mayRun()).isTrue();
     }
 
@@ -147,21 +147,24 @@ class LeaseTest extends ClientRig {
     void aReplacedLeaseIsNotLostEvenIfItsRenewalHearsFirst() {
         first.script = (op, id) -> op.equals("renew") && id.equals("old")
                 ? FakeNode.record(409, id, new Lease(Lease.State.COMPLETED, 0))
-                : id.equals("new") ? FakeNode.after(1500, FakeNode.held(id, 60)) : FakeNode.held(id, 3);
+                : id.equals("new") ? first.after(1500, FakeNode.held(id, 60)) : FakeNode.held(id, 3);
         Reservation old = client().blocking().reserve(query("old").withLeaseS(3));
-        assertThat(old.replace(query("new")).join().mayRun()).isTrue();
+        assertThat(loop.await(old.replace(query("new"))).mayRun()).isTrue();
         assertThat(recorded)
                 .anyMatch(sent ->
                         sent.query() != null && "old".equals(sent.query().replaces()));
         assertThat(old.mayRun()).isFalse();
         assertThat(old.lost()).isNotDone();
+        loop.pass(100);
+        assertThat(first.endings()).containsExactly("complete old");
     }
 
     @Test
-    void closingTheClientLosesItsLeases() {
+    void closingTheClientLosesAndCancelsItsLeases() {
         TollgateClient client = client();
         Reservation reservation = client.blocking().reserve(query("q"));
         client.close();
-        assertThat(reservation.lost().join()).contains("closed");
+        assertThat(loop.await(reservation.lost())).contains("closed");
+        assertThat(first.endings()).containsExactly("cancel q");
     }
 }

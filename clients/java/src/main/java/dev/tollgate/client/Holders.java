@@ -1,0 +1,217 @@
+package dev.tollgate.client;
+
+import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes callers the holders of their queries, and ends what they leave behind. */
+@SuppressWarnings("CollectionUndefinedEquality") // Its sets of futures go by identity.
+final class Holders {
+    private static final String CLOSED = "The client was closed.";
+
+    private final TollgateClient client;
+    private final Loop loop;
+    private final Dispatcher dispatcher;
+    private final LeaseKeeper keeper;
+    private final Withdrawals withdrawals;
+    private final Set<CompletableFuture<?>> releases = Collections.synchronizedSet(byIdentity());
+
+    /** Only the client's thread uses these two. */
+    private final Set<Handout> undecided = byIdentity();
+
+    private boolean closed;
+
+    Holders(TollgateClient client, Dispatcher dispatcher, Duration patience) {
+        this.client = client;
+        this.dispatcher = dispatcher;
+        loop = client.loop;
+        keeper = new LeaseKeeper(loop, dispatcher);
+        withdrawals = new Withdrawals(client, dispatcher, patience);
+    }
+
+    Handout handout(Consumer<Reservation> beforeTheCaller) {
+        return new Handout(loop, beforeTheCaller);
+    }
+
+    Handout reserve(Query query, Handout handout) {
+        String given = query.labels().get(Holder.LABEL);
+        String holder = given != null ? given : withdrawals.holderFor(query.id());
+        Query named = Holder.named(query, holder);
+        Call submit = Call.submit(named);
+        CompletableFuture<Reservation> decided = submit.answer.thenCompose(reply -> reply.status() == 409
+                // Without the holder's name, only a different query conflicts.
+                ? client.submit(Holder.unnamed(query)).thenApply(record -> Reservation.ofAnother(client, record))
+                : withFreshLease(named, holder, reply, submit));
+        // A caller that names the holder itself may repeat the call in another process.
+        return start(
+                handout,
+                submit,
+                given != null
+                        ? decided
+                        : decided.whenComplete((reservation, fault) -> {
+                            if (fault != null && !handout.isDone()) {
+                                withdrawals.failed(
+                                        named,
+                                        cause(fault) instanceof TollgateException failed && failed.status() == 0);
+                            }
+                        }));
+    }
+
+    Handout reserveShared(Query query) {
+        Call submit = Call.submit(query);
+        String holder = query.labels().get(Holder.LABEL);
+        return start(
+                handout(decided -> {}),
+                submit,
+                submit.answer.thenCompose(reply -> withFreshLease(query, holder, reply, submit)));
+    }
+
+    Handout resume(String id) {
+        String holder = Tags.fresh().substring(1);
+        Call resume = Call.resume(id, holder);
+        Handout handout = handout(decided -> {});
+        return start(handout, resume, resume.answer.thenCompose(reply -> onceAlone(holder, reply, resume, handout)));
+    }
+
+    Handout resumeShared(String id) {
+        Call renew = Call.about(Op.RENEW, id, null);
+        return start(
+                handout(decided -> {}),
+                renew,
+                renew.answer.thenApply(reply -> new Reservation(client, null, reply.anyRecord(), renew.sentUs)));
+    }
+
+    /** Has {@link #close} wait for a release. */
+    <T> CompletableFuture<T> beforeClosing(CompletableFuture<T> release) {
+        releases.add(release);
+        var unused = release.whenComplete((done, fault) -> releases.remove(release));
+        return release;
+    }
+
+    /** The future completes once all that was held or asked for is released, or has failed to be. */
+    CompletableFuture<?> close() {
+        closed = true;
+        List.copyOf(undecided).forEach(handout -> handout.completeExceptionally(TollgateException.unanswered(CLOSED)));
+        for (Reservation reservation : keeper.kept()) {
+            var unused = reservation.giveUp(CLOSED);
+        }
+        var unused = beforeClosing(withdrawals.close());
+        return released();
+    }
+
+    /** One release can lead to another, as when a withdrawal finds that it has something to cancel. */
+    private CompletableFuture<Boolean> released() {
+        List<CompletableFuture<?>> open = new ArrayList<>(releases);
+        open.addAll(dispatcher.endings());
+        open.removeIf(CompletableFuture::isDone);
+        return open.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.allOf(open.toArray(CompletableFuture<?>[]::new))
+                        .handle((done, fault) -> true)
+                        .thenComposeAsync(done -> released(), loop);
+    }
+
+    private Handout start(Handout handout, Call first, CompletableFuture<Reservation> decided) {
+        loop.execute(() -> {
+            if (closed) {
+                handout.fail(TollgateException.unanswered(CLOSED));
+                return;
+            }
+            undecided.add(handout);
+            dispatcher.start(first);
+            var unused = decided.whenComplete((reservation, fault) -> handOver(handout, reservation, fault));
+            handout.ifCalledOff(() -> callOff(handout, first));
+        });
+        return handout;
+    }
+
+    private void handOver(Handout handout, Reservation reservation, @Nullable Throwable fault) {
+        undecided.remove(handout);
+        if (fault != null) {
+            handout.fail(cause(fault));
+        } else {
+            keeper.keep(reservation);
+            handout.give(reservation);
+        }
+    }
+
+    /** It runs on the caller's thread, so that a close which follows waits for the withdrawal. */
+    private void callOff(Handout handout, Call first) {
+        loop.execute(() -> {
+            first.answer.cancel(false);
+            undecided.remove(handout);
+        });
+        Query query = first.query();
+        if (query != null) {
+            var unused = beforeClosing(withdrawals.withdraw(query));
+        }
+    }
+
+    /** A promise counts from when it was asked for, so little may be left of it after a long wait. */
+    private CompletableFuture<Reservation> withFreshLease(
+            Query query, @Nullable String holder, Reply decided, Call submit) {
+        Reservation reservation = new Reservation(client, holder, decided.body(QueryRecord.class), submit.sentUs);
+        if (!reservation.kept() || reservation.remaining().toMillis() > query.leaseS() * 500) {
+            return CompletableFuture.completedFuture(reservation);
+        }
+        Call renew = Call.about(Op.RENEW, query.id(), null);
+        return dispatcher
+                .ask(renew)
+                .thenApply(reply -> new Reservation(client, holder, reply.anyRecord(), renew.sentUs));
+    }
+
+    /** Renews a resumed lease until no earlier holder is promised any of it. */
+    private CompletableFuture<Reservation> onceAlone(String holder, Reply first, Call resume, Handout handout) {
+        CompletableFuture<Reservation> alone = new CompletableFuture<>();
+        waitOut(holder, first.anyRecord(), resume, handout, alone);
+        return alone;
+    }
+
+    private void waitOut(
+            String holder, QueryRecord record, Call asked, Handout handout, CompletableFuture<Reservation> alone) {
+        Reservation reservation = new Reservation(client, holder, record, asked.sentUs);
+        Lease lease = record.lease();
+        Lease.Resumed resumed = lease == null ? null : lease.resumed();
+        if (lease == null
+                || resumed == null
+                || !reservation.kept()
+                || (resumed.waitS() == 0 && reservation.remaining().toMillis() > lease.remainingS() * 500)) {
+            alone.complete(reservation);
+            return;
+        }
+        double gapS = Math.min(resumed.waitS(), lease.remainingS() / 3);
+        loop.after(Math.max(LeaseKeeper.LEAST_GAP_US, (long) (gapS * 1e6)), () -> {
+            // The earlier holder may still be running, so a caller that has left leaves the lease to expire.
+            if (!handout.isDone()) {
+                Call renew = Call.about(Op.RENEW, record.id(), null);
+                var unused = dispatcher
+                        .ask(renew)
+                        .thenAccept(reply -> waitOut(holder, reply.anyRecord(), renew, handout, alone))
+                        .exceptionally(fault -> {
+                            alone.completeExceptionally(fault);
+                            return null;
+                        });
+            }
+        });
+    }
+
+    private static <T> Set<T> byIdentity() {
+        return Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+
+    private static Throwable cause(Throwable fault) {
+        return fault instanceof CompletionException && fault.getCause() != null ? fault.getCause() : fault;
+    }
+}

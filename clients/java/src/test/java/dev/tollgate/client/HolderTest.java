@@ -1,0 +1,195 @@
+package dev.tollgate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Lease;
+import io.vertx.core.Future;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+/** No lease outlives its holder, no loss is hidden, and there is one holder at a time. */
+class HolderTest extends ClientRig {
+    @Test
+    void aCancellationThatOnlyTheCompletionShowsIsTold() {
+        Reservation reservation = client().blocking().reserve(query("q"));
+        first.script = (op, id) -> FakeNode.record(200, id, new Lease(Lease.State.CANCELLED, 0));
+        reservation.close();
+        assertThat(reservation.lost()).isCompletedWithValue("The lease has ended: cancelled.");
+    }
+
+    @Test
+    void workThatOutranItsPromiseInAFrozenProcessIsTold() {
+        Reservation reservation = client().blocking().reserve(query("q"));
+        loop.freeze(31_000);
+        first.script = (op, id) -> FakeNode.record(200, id, new Lease(Lease.State.COMPLETED, 0));
+        reservation.close();
+        assertThat(reservation.lost()).isCompletedWithValue(Reservation.TOO_LATE);
+    }
+
+    @Test
+    void closingAReservationCompletesWhatReplacedIt() {
+        try (Reservation old = client().blocking().reserve(query("a"))) {
+            loop.await(loop.await(old.replace(query("b"))).replace(query("c")));
+        }
+        loop.pass(100);
+        assertThat(first.endings()).containsExactlyInAnyOrder("complete a", "complete b", "complete c");
+    }
+
+    @Test
+    void closingAReservationWithdrawsAReplacementThatWaits() {
+        first.script = (op, id) -> id.equals("a") ? FakeNode.held(id, 30) : waiting();
+        try (Reservation old = client().blocking().reserve(query("a"))) {
+            var unused = old.replace(query("b"));
+            loop.pass(1000);
+        }
+        loop.pass(1000);
+        assertThat(first.endings()).containsExactlyInAnyOrder("complete a", "cancel b");
+    }
+
+    @Test
+    void aReplacementThatNobodyTakesLosesTheOldLeaseAloud() {
+        Reservation old = client().blocking().reserve(query("a"));
+        giveUpOn(old.replace(query("b")));
+        loop.pass(6000);
+        assertThat(old.lost()).isDone();
+        assertThat(first.endings()).containsExactly("complete a", "cancel b");
+    }
+
+    @Test
+    void closingTheClientWithdrawsAQueryThatWaitsAndKeepsOneThatWasAbandoned() {
+        TollgateClient client = client();
+        client.blocking().reserve(query("handed-on")).abandon();
+        first.script = (op, id) -> waiting();
+        CompletableFuture<Reservation> undecided = client.reserve(query("q"));
+        loop.pass(1000);
+        client.close();
+        assertThatThrownBy(undecided::join).hasMessageContaining("closed");
+        assertThat(first.endings()).containsExactly("cancel q");
+    }
+
+    @Test
+    void closingTheClientWaitsForACompletionButNotForAClusterThatIsDown() {
+        TollgateClient client = client();
+        first.script = (op, id) -> first.after(200, FakeNode.held(id, 30));
+        CompletableFuture<?> completion = client.complete("q", null);
+        client.close();
+        assertThat(completion).isCompleted();
+
+        TollgateClient other = client();
+        other.blocking().reserve(query("r"));
+        first.paused = second.paused = true;
+        long beforeUs = loop.micros();
+        other.close();
+        assertThat(loop.micros() - beforeUs).isLessThan(6_000_000);
+    }
+
+    @Test
+    void aDuplicateThatIsCalledOffLeavesTheFirstInLine() {
+        first.queries.put("q", Json.parseReply(Json.bytes(Holder.named(query("q"), "earlier")), JsonNode.class));
+        first.script = (op, id) -> waiting();
+        CompletableFuture<Reservation> duplicate = client().reserve(query("q"));
+        loop.pass(1000);
+        duplicate.cancel(false);
+        loop.pass(10_000);
+        assertThat(first.ops()).endsWith("get", "query");
+    }
+
+    @Test
+    void aReservationWhoseCallerGaveUpIsCancelledUnlessTheCallerComesBack() throws Exception {
+        TollgateClient client = client();
+        CompletableFuture<Reservation> forgotten = client.reserve(query("forgotten"));
+        CompletableFuture<Reservation> polled = client.reserve(query("polled"));
+        CompletableFuture<Reservation> unhurried = client.reserve(query("unhurried"));
+        giveUpOn(forgotten);
+        giveUpOn(polled);
+        loop.pass(1000);
+        polled.get(0, TimeUnit.SECONDS);
+        loop.pass(60_000);
+        assertThat(first.endings()).containsExactly("cancel forgotten");
+        assertThat(forgotten.join().lost()).isDone();
+        assertThat(List.of(polled.join(), unhurried.join())).allMatch(Reservation::mayRun);
+    }
+
+    @Test
+    void anUnheardAdmissionIsCancelledUnlessItsCallIsRepeated() {
+        BlockingClient client = client(
+                        options -> options.withUrls(List.of(first.url())).withPatience(Duration.ofSeconds(1)))
+                .blocking();
+        first.script = (op, id) -> FakeNode.problem(503, 0);
+        for (String id : List.of("dropped", "repeated")) {
+            assertThatThrownBy(() -> client.reserve(query(id).withLeaseS(600))).isInstanceOf(TollgateException.class);
+        }
+        loop.pass(60_000);
+        first.script = (op, id) -> FakeNode.held(id, 600);
+        loop.pass(4000);
+        assertThat(client.reserve(query("repeated").withLeaseS(600)).mayRun()).isTrue();
+        loop.pass(60_000);
+        assertThat(first.endings()).containsExactly("cancel dropped");
+    }
+
+    @Test
+    void aResumeWaitsForTheDecisionAndThenForTheEarlierHolder() {
+        long decidedUs = loop.micros() + 100_000_000;
+        long aloneUs = decidedUs + 100_000_000;
+        first.script = (op, id) -> loop.micros() < decidedUs
+                ? waiting()
+                : resumed(id, first.resumedBy.get(id), Math.max(0, (aloneUs - loop.micros()) / 1e6));
+        assertThat(client().blocking().resume("q").mayRun()).isTrue();
+        assertThat(loop.micros()).isBetween(aloneUs, aloneUs + 1_000_000);
+        assertThat(first.ops().stream().filter("renew"::equals)).hasSizeGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void aResumeThatALaterOneOvertakesMayNotRun() {
+        first.script = (op, id) -> resumed(id, op.equals("resume") ? first.resumedBy.get(id) : "later", 5);
+        try (Reservation overtaken = client().blocking().resume("q")) {
+            assertThat(overtaken.mayRun()).isFalse();
+            assertThat(overtaken.heldByAnother()).isTrue();
+        }
+        assertThat(first.endings()).isEmpty();
+    }
+
+    @Test
+    void aHolderWhoseQueryIsResumedLosesItAndEndsNothing() {
+        Reservation reservation = client().blocking().reserve(query("q"));
+        first.script = (op, id) -> resumed(id, "later", 20);
+        assertThat(loop.await(reservation.lost())).contains("resumed");
+        assertThat(reservation.mayRun()).isFalse();
+        loop.await(reservation.cancel());
+        assertThat(first.endings()).isEmpty();
+    }
+
+    @Test
+    void aHolderThatSleptThroughAResumeEndsNothing() {
+        Reservation reservation = client().blocking().reserve(query("q"));
+        loop.freeze(60_000);
+        first.script = (op, id) -> resumed(id, "later", 0);
+        reservation.close();
+        assertThat(reservation.lost()).isDone();
+        assertThat(first.endings()).isEmpty();
+    }
+
+    /** Only a cancellation is answered. */
+    private Future<FakeNode.Answer> waiting() {
+        FakeNode.Asked last = first.asked.get(first.asked.size() - 1);
+        return last.op().equals("cancel")
+                ? FakeNode.record(200, last.id(), new Lease(Lease.State.CANCELLED, 0))
+                : first.after(100, FakeNode.problem(202, 0));
+    }
+
+    private static Future<FakeNode.Answer> resumed(String id, String holder, double waitS) {
+        return FakeNode.record(200, id, new Lease(Lease.State.HELD, 30, List.of(), new Lease.Resumed(holder, waitS)));
+    }
+
+    private static void giveUpOn(CompletableFuture<Reservation> reservation) {
+        assertThatThrownBy(() -> reservation.get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+}

@@ -1,0 +1,97 @@
+"""Releases what this process holds when it ends, by SIGTERM too."""
+
+import atexit
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+from . import _clock
+from .errors import TollgateError
+
+# After this a release is left to the lease's expiry, so that an outage does not hold up the process's end.
+PATIENCE_S = 5
+TERMINATED_STATUS = 128 + signal.SIGTERM
+
+# Each is given a deadline.
+Release = Callable[[float], None]
+releases: dict[object, Release] = {}
+_main_blocks: set[object] = set()
+
+
+class _Terminated(SystemExit):
+    """Unwinds the main thread's blocks, so that their work is stopped before its lease is cancelled."""
+
+
+def catch_sigterm() -> None:
+    """A program that handles or ignores the signal itself is left to do so."""
+    if _is_main() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+        with suppress(ValueError):  # Only the main interpreter may.
+            signal.signal(signal.SIGTERM, _on_sigterm)
+
+
+@contextmanager
+def block() -> Iterator[None]:
+    """Marks a `with` block of the client's. Once SIGTERM has unwound them all, it takes its usual course."""
+    catch_sigterm()
+    mark = object()
+    if _is_main():
+        _main_blocks.add(mark)
+    try:
+        yield
+    except _Terminated:
+        if _main_blocks <= {mark}:
+            _die()
+        raise
+    finally:
+        _main_blocks.discard(mark)
+
+
+@contextmanager
+def meanwhile(release: Release) -> Iterator[None]:
+    releases[release] = release
+    try:
+        yield
+    finally:
+        releases.pop(release, None)
+
+
+def _is_main() -> bool:
+    return threading.current_thread() is threading.main_thread()
+
+
+def _on_sigterm(number: int, frame: object) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    if _main_blocks:
+        raise _Terminated(TERMINATED_STATUS)
+    _die()
+
+
+def _die() -> None:
+    try:
+        _release_all()
+    finally:
+        os.kill(os.getpid(), signal.SIGTERM)
+        # The first process of a container is not killed by that.
+        os._exit(TERMINATED_STATUS)
+
+
+def _release_all() -> None:
+    deadline = _clock.now() + PATIENCE_S
+    while releases and _clock.now() < deadline:
+        with suppress(TollgateError, KeyError):
+            releases.popitem()[1](deadline)
+
+
+def _forget() -> None:
+    """What a forked child inherits stays its parent's."""
+    releases.clear()
+    _main_blocks.clear()
+    if signal.getsignal(signal.SIGTERM) is _on_sigterm:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+atexit.register(_release_all)
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget)

@@ -1,0 +1,35 @@
+"""Until when a lease may be relied on, in memory that forked children share with the process that renews it."""
+
+import mmap
+
+from . import _clock
+
+TOO_LATE = "The lease could not be renewed in time."
+LONGEST_REASON = 200
+
+
+class Promise:
+    def __init__(self) -> None:
+        self._memory = mmap.mmap(-1, 8 + LONGEST_REASON)
+        # One aligned word, so that no reader sees half of a write.
+        self._until = memoryview(self._memory)[:8].cast("d")
+
+    @property
+    def until(self) -> float:
+        return self._until[0]
+
+    @until.setter
+    def until(self, time: float) -> None:
+        self._until[0] = time
+
+    @property
+    def remaining_s(self) -> float:
+        return max(0.0, self.until - _clock.now())
+
+    @property
+    def why_over(self) -> str:
+        return self._memory[8:].rstrip(b"\0").decode(errors="replace") or TOO_LATE
+
+    def end(self, why: str) -> None:
+        self._memory[8:] = why.encode()[:LONGEST_REASON].ljust(LONGEST_REASON, b"\0")
+        self.until = 0.0

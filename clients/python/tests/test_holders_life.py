@@ -1,0 +1,173 @@
+"""A holder's life, as one table for the Java client, the Python client and `run`, each a process beside real nodes.
+
+No work outlives its lease, no lease outlives its holder, no loss is hidden, and there is one holder at a time.
+"""
+
+import json
+import signal
+import subprocess
+import sys
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import LONGEST_WAIT_S, TOLLGATE, until
+
+from tollgate import Client, Query
+
+HOLDERS = Path(__file__).parent / "holders"
+SITES = {"java": "fra", "python": "ams", "run": "lon"}
+LONG_S, SHORT_S = 3000, 30
+
+# The steps are methods of Life. "fails" means a status other than 0. A short lease is one that has to run out.
+CASES = {
+    "its work ends": (LONG_S, "start works finish succeeds", "completed"),
+    "it waits for room": (LONG_S, "fill start waits free works finish succeeds", "completed"),
+    "it is stopped": (LONG_S, "start works stop fails", "cancelled"),
+    "it is stopped while it waits": (LONG_S, "fill start waits stop fails", "rejected"),
+    "it is cancelled and ends before it renews": (LONG_S, "start works cancel finish fails", "cancelled"),
+    "it is cancelled and works on": (SHORT_S, "start works cancel fails", "cancelled"),
+    "it is frozen past its lease": (SHORT_S, "start works freeze expires finish thaw fails", "expired"),
+    "a twin comes": (LONG_S, "start works start fails finish succeeds", "completed"),
+    "a twin is stopped": (LONG_S, "fill start waits start joins stop fails free works finish succeeds", "completed"),
+    "another resumes it": (SHORT_S, "start works resume works_alone finish succeeds fails", "completed"),
+    "it dies while it waits, and another resumes it":
+        (SHORT_S, "fill start waits resume joins kill_first free works finish succeeds", "completed"),
+}  # fmt: skip
+
+
+class Life:
+    """One query. Its steps act on the latest of its holders that has not been seen to end."""
+
+    def __init__(self, kind: str, url: str, folder: Path, classes: Path, lease_s: float, stack: ExitStack) -> None:
+        self.kind, self.url, self.classes, self.stack = kind, url, classes, stack
+        self.client = Client(url, patience_s=LONGEST_WAIT_S)
+        self.query, self.filler = self.asking(1, lease_s), self.asking(100, LONG_S)
+        self.file = folder / f"{kind}.json"
+        self.file.write_text(json.dumps(self.query))
+        self.holders: list[subprocess.Popen[str]] = []
+
+    def asking(self, cores: float, lease_s: float) -> Query:
+        site = SITES[self.kind]
+        return {
+            "id": f"{uuid.uuid4().hex}@{site}",
+            "duration_s": 60,
+            "lease_s": lease_s,
+            "max_wait_s": 1000,
+            "value": 1e6,
+            "compute_sites": [site],
+            "inputs": [{"sites": [site], "gb": 0, "cores": cores}],
+        }
+
+    def state(self) -> str | None:
+        record = self.client.get(self.query["id"])
+        if record is None:
+            return None
+        return record.lease_state or {"reject": "rejected", "pending": "waiting"}[record.decision]
+
+    def launch(self, kind: str, *more: str) -> None:
+        job = ["--", "sh", "-c", "echo working; read line"]
+        commands: dict[str, list[Any]] = {
+            "java": ["java", "-XX:TieredStopAtLevel=1", "-cp", class_path(self.classes), "Holder", self.url, self.file],
+            "python": [sys.executable, HOLDERS / "holder.py", self.url, self.file],
+            "run": [TOLLGATE, "run", "--patience", str(LONGEST_WAIT_S), "--url", self.url, self.file, *job],
+        }
+        holder = subprocess.Popen([*commands[kind], *more], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.stack.callback(self.stack.enter_context(holder).kill)
+        self.holders.append(holder)
+
+    def start(self) -> None:
+        self.launch(self.kind)
+
+    def resume(self) -> None:
+        self.launch("python" if self.kind == "run" else self.kind, "resume")
+
+    def fill(self) -> None:
+        assert self.client.submit(self.filler).may_run
+        self.stack.callback(self.free)
+
+    def free(self) -> None:
+        self.client.complete(self.filler["id"])
+
+    def waits(self) -> None:
+        until(lambda: self.state() == "waiting")
+
+    def joins(self) -> None:
+        """It has a connection, and so has made its call."""
+        until(lambda: self.holders[-1].poll() is not None or is_connected(self.holders[-1].pid))
+
+    def works(self) -> None:
+        output = self.holders[-1].stdout
+        assert output
+        assert output.readline() == "working\n"
+
+    def works_alone(self) -> None:
+        self.works()
+        assert self.holders[0].poll() is not None
+
+    def finish(self) -> None:
+        print(file=self.holders[-1].stdin, flush=True)
+
+    def stop(self) -> None:
+        self.holders[-1].terminate()
+
+    def kill_first(self) -> None:
+        self.holders.pop(0).kill()
+
+    def cancel(self) -> None:
+        self.client.cancel(self.query["id"])
+
+    def freeze(self) -> None:
+        self.holders[-1].send_signal(signal.SIGSTOP)
+
+    def thaw(self) -> None:
+        self.holders[-1].send_signal(signal.SIGCONT)
+
+    def expires(self) -> None:
+        until(lambda: self.state() == "expired")
+
+    def succeeds(self) -> None:
+        assert self.holders.pop().wait(LONGEST_WAIT_S) == 0
+
+    def fails(self) -> None:
+        assert self.holders.pop().wait(LONGEST_WAIT_S) != 0
+
+
+def class_path(classes: Path) -> str:
+    return f"{classes}:{TOLLGATE.parents[1]}/tools/cli/target/lib/*"
+
+
+def is_connected(pid: int) -> bool:
+    own = {link.readlink().name for link in Path(f"/proc/{pid}/fd").iterdir() if link.is_socket()}
+    rows = [line.split() for table in Path("/proc/net").glob("tcp*") for line in table.read_text().splitlines()]
+    return any(f"socket:[{row[9]}]" in own and row[3] == "01" for row in rows)
+
+
+@pytest.fixture(scope="module")
+def classes(nodes: list[dict[str, Any]], tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("classes")
+    subprocess.run(
+        ["javac", "-proc:none", "-cp", class_path(folder), "-d", folder, HOLDERS / "Holder.java"], check=True
+    )
+    return folder
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_holders_life(case: str, nodes: list[dict[str, Any]], classes: Path, tmp_path: Path) -> None:
+    lease_s, steps, ending = CASES[case]
+
+    def live(kind: str) -> str | None:
+        with ExitStack() as stack:
+            life = Life(kind, nodes[0]["url"], tmp_path, classes, lease_s, stack)
+            try:
+                for step in steps.split():
+                    getattr(life, step)()
+            except AssertionError as fault:
+                return f"{step}: {fault}"
+            return life.state()
+
+    with ThreadPoolExecutor() as pool:
+        assert dict(zip(SITES, pool.map(live, SITES), strict=True)) == dict.fromkeys(SITES, ending)

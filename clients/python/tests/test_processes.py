@@ -1,0 +1,180 @@
+"""Forks, files and sockets, against one scripted node. A request that is slow is only repeated."""
+
+import json
+import multiprocessing
+import os
+import socket
+import ssl
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import LONGEST_WAIT_S, until
+from virtual import held, usual
+
+from tollgate import Client, LeaseLost, Query, Unavailable
+
+QUERY: Query = {"id": "q", "duration_s": 60, "lease_s": 600, "inputs": []}
+FORK = multiprocessing.get_context("fork")
+
+
+class Node(ThreadingHTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        # The operation, the ID, the client's port and its token.
+        self.asked: list[tuple[str, str, int, str | None]] = []
+        self.wrong_answers = 0
+        self.remaining_s = 600.0
+        self.url = f"http://127.0.0.1:{self.server_port}"
+
+    def handle_error(self, *_: Any) -> None:
+        """Clients may hang up."""
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: Node
+
+    def do_GET(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"] or 0))
+        key, *action = self.path.split("?")[0].split("/")[3:]
+        op = action[0] if action else self.command
+        self.server.asked.append((op, key, self.client_address[1], self.headers["Authorization"]))
+        self.server.wrong_answers -= 1
+        key = "other" if self.server.wrong_answers >= 0 else key
+        _, body = usual(op, key) if op in ("complete", "cancel") else held(key, self.server.remaining_s)
+        text = json.dumps(body).encode()
+        self.send_response(200)
+        self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Length", str(len(text)))
+        self.end_headers()
+        self.wfile.write(text)
+
+    do_PUT = do_POST = do_GET
+
+
+@contextmanager
+def serving(node: Node) -> Iterator[Node]:
+    with node:
+        threading.Thread(target=node.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield node
+        finally:
+            node.shutdown()
+
+
+@pytest.fixture
+def node() -> Iterator[Node]:
+    with serving(Node()) as made:
+        yield made
+
+
+def test_a_forked_child_has_connections_of_its_own(node: Node) -> None:
+    client = Client(node.url, patience_s=LONGEST_WAIT_S)
+    client.get("parent")
+    child = FORK.Process(target=client.get, args=["child"])
+    child.start()
+    child.join()
+    ports = {key: port for _, key, port, _ in reversed(node.asked)}
+    assert ports["child"] != ports["parent"]
+
+
+def test_another_ids_record_is_no_answer(node: Node) -> None:
+    node.wrong_answers = 1
+    assert Client(node.url, patience_s=LONGEST_WAIT_S).submit(QUERY).id == "q"
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_forked_child_that_leaves_the_block_ends_nothing(node: Node, fails: bool) -> None:
+    child = None
+    try:
+        with Client(node.url, patience_s=LONGEST_WAIT_S).reserve(QUERY):
+            child = os.fork()
+            if child == 0 and fails:
+                raise SystemExit
+            if child:
+                os.waitpid(child, 0)
+                assert {op for op, *_ in node.asked} == {"PUT"}
+    finally:
+        if child == 0:
+            os._exit(0)
+    assert node.asked[-1][0] == "complete"
+
+
+def test_a_forked_child_sees_its_parents_renewals_and_their_end(node: Node) -> None:
+    saw_renewal = FORK.Event()
+
+    def work() -> None:
+        until(lambda: reservation.remaining_s > 1000)
+        reservation.check()
+        saw_renewal.set()
+        assert reservation.lost.wait(LONGEST_WAIT_S)
+        with pytest.raises(LeaseLost, match="has ended"):
+            reservation.check()
+
+    with Client(node.url, patience_s=LONGEST_WAIT_S).reserve(QUERY) as reservation:
+        child = FORK.Process(target=work)
+        child.start()
+        node.remaining_s = 6000
+        reservation.replace({**QUERY, "id": "longer"})
+        until(lambda: saw_renewal.is_set() or not child.is_alive())
+    child.join()
+    assert child.exitcode == 0
+
+
+def test_the_token_follows_its_file(node: Node, tmp_path: Path) -> None:
+    file = tmp_path / "token"
+    file.write_text("old\n")
+    client = Client(node.url, token_file=file, patience_s=LONGEST_WAIT_S)
+    for text, sent in (("", "old"), ("new\n", "new")):
+        file.write_text(text)
+        client.get("q")
+        assert node.asked[-1][3] == f"Bearer {sent}"
+    Client(node.url, token="s3cret\n", patience_s=LONGEST_WAIT_S).get("q")
+    assert node.asked[-1][3] == "Bearer s3cret"
+
+
+def test_the_authority_follows_its_file_and_host_names_are_checked(tmp_path: Path) -> None:
+    for name in ("old", "new"):
+        request = (
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -addext subjectAltName=IP:127.0.0.1"
+        )
+        names = f"-subj /CN={name} -keyout {name}.key -out {name}.pem"
+        subprocess.run(f"{request} {names}".split(), cwd=tmp_path, check=True, capture_output=True)
+    tls, node = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Node()
+    tls.load_cert_chain(tmp_path / "new.pem", tmp_path / "new.key")
+    node.socket = tls.wrap_socket(node.socket, server_side=True)
+    file, url = tmp_path / "old.pem", node.url.replace("http", "https")
+    with serving(node):
+        client = Client(url, ca_file=file, patience_s=LONGEST_WAIT_S)
+        with pytest.raises(Unavailable, match="CERTIFICATE"):
+            client.get("q")
+        file.write_text(file.read_text() + (tmp_path / "new.pem").read_text())
+        assert client.get("q")
+        with pytest.raises(Unavailable, match="CERTIFICATE"):
+            Client(url.replace("127.0.0.1", "localhost"), ca_file=file, patience_s=LONGEST_WAIT_S).get("q")
+
+
+def test_silent_name_servers_hold_up_no_call(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    look_up, silent, over = socket.getaddrinfo, threading.Event(), threading.Event()
+
+    def by_name(host: str, *more: Any, **named: Any) -> Any:
+        if host == "node.invalid" and silent.is_set():
+            over.wait(LONGEST_WAIT_S)
+            raise socket.gaierror("no answer")
+        return look_up("127.0.0.1", *more, **named)
+
+    monkeypatch.setattr(socket, "getaddrinfo", by_name)
+    client = Client(node.url.replace("127.0.0.1", "node.invalid"), patience_s=LONGEST_WAIT_S)
+    client.get("q")
+    client.close()
+    silent.set()
+    try:
+        assert client.get("q")
+    finally:
+        over.set()

@@ -1,0 +1,174 @@
+"""What `tollgate run` hands to its command, and how it stops it, beside real nodes."""
+
+import json
+import os
+import signal
+import subprocess
+import uuid
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import LONGEST_WAIT_S, TOLLGATE, until
+
+from tollgate import Client, Query
+
+# It has no parent, session or variable in common with the command, and ignores SIGTERM.
+DAEMON = """(env -i setsid sh -c 'trap "" TERM; echo $$ >pid.new; mv pid.new pid; exec sleep 1000' &) >/dev/null 2>&1
+until [ -e pid ]; do sleep 0.1; done; """
+
+
+class Run:
+    def __init__(self, url: str, folder: Path, stack: ExitStack) -> None:
+        self.folder, self.stack = folder, stack
+        self.client = Client(url, patience_s=LONGEST_WAIT_S)
+        self.words = [str(TOLLGATE), "run", "--patience", str(LONGEST_WAIT_S), "--url", url, "query.json", "--"]
+        self.query: Query = {
+            "id": f"{uuid.uuid4().hex}@fra",
+            "duration_s": 60,
+            "lease_s": 3000,
+            "max_wait_s": LONGEST_WAIT_S,
+            "inputs": [{"sites": ["fra"], "gb": 0, "cores": 1}],
+        }
+
+    def start(self, *command: str | bytes, **options: Any) -> "subprocess.Popen[bytes]":
+        (self.folder / "query.json").write_text(json.dumps(self.query))
+        options = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, **options}
+        process = subprocess.Popen([*self.words, *command], cwd=self.folder, preexec_fn=as_a_job, **options)
+        self.stack.callback(kill, -self.stack.enter_context(process).pid)
+        return process
+
+    def output(self, *command: str | bytes, **options: Any) -> bytes:
+        process = self.start(*command, **options)
+        printed = process.communicate(timeout=LONGEST_WAIT_S)[0]
+        assert process.returncode == 0
+        return printed
+
+    def daemon(self) -> int:
+        until((self.folder / "pid").exists)
+        pid = int((self.folder / "pid").read_text())
+        self.stack.callback(lambda: kill(pid) if lives(pid) else None)
+        return pid
+
+    def state(self) -> str | None:
+        record = self.client.get(self.query["id"])
+        return record.lease_state if record else None
+
+
+def as_a_job() -> None:
+    os.setpgrp()
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
+def kill(pid: int) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGKILL)
+
+
+def lives(pid: int) -> bool:
+    try:
+        return "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+
+
+@pytest.fixture
+def run(nodes: list[dict[str, Any]], tmp_path: Path) -> Iterator[Run]:
+    with ExitStack() as stack:
+        yield Run(nodes[0]["url"], tmp_path, stack)
+
+
+@pytest.mark.parametrize("locale", ["C", "C.UTF-8"])
+def test_the_command_gets_its_arguments_byte_for_byte(run: Run, locale: str) -> None:
+    words = ["Zürich".encode(), "Zärich".encode(), b"\xff\xc3", b"", b"a b\n'\"$x\\", b"--json", b"--", b"@file"]
+    printed = run.output("printf", "%s\\0", *words, env={**os.environ, "LC_ALL": locale})
+    assert printed.split(b"\0")[:-1] == words
+
+
+def test_the_command_gets_its_callers_variables(run: Run) -> None:
+    given = {name: f"my {name}\n".encode() + b"\xff" for name in ("script", "options", "home", "jar", "java", "a.b")}
+    printed = run.output("env", "-0", env={**os.environ, **given})
+    got = {name.decode(): value for name, _, value in (pair.partition(b"=") for pair in printed.split(b"\0"))}
+    assert {name: got.get(name) for name in given} == given
+    assert {name for name in got.keys() - os.environ.keys() - given.keys() if "tollgate" in name} == set()
+
+
+def test_the_command_gets_its_callers_descriptors(run: Run) -> None:
+    (run.folder / "rows").write_text("read already\nrest\n")
+    (run.folder / "log").write_text("earlier\n")
+    run.words[:0] = ["bash", "-c", 'exec 3<rows 4>>log; read -r <&3; exec "$@" <(echo piped)', "caller"]
+    assert run.output("sh", "-c", 'cat "$1" - <&3; echo later >&4', "job") == b"piped\nrest\n"
+    assert (run.folder / "log").read_text() == "earlier\nlater\n"
+
+
+@pytest.mark.parametrize(("command", "status"), [("./absent", 127), ("./query.json", 126)])
+def test_a_command_that_cannot_start_is_cancelled(run: Run, command: str, status: int) -> None:
+    assert run.start(command).wait(LONGEST_WAIT_S) == status
+    assert run.state() == "cancelled"
+
+
+def test_what_a_command_leaves_running_is_stopped_before_the_query_is_completed(run: Run) -> None:
+    run.start("sh", "-c", DAEMON)
+    daemon = run.daemon()
+    until(lambda: run.state() == "completed")
+    assert not lives(daemon)
+
+
+def test_ctrl_c_stops_everything_and_cancels(run: Run) -> None:
+    process = run.start("sh", "-c", "trap 'exit 0' INT; " + DAEMON + "sleep 1000 & wait")
+    daemon = run.daemon()
+    os.killpg(process.pid, signal.SIGINT)
+    assert process.wait(LONGEST_WAIT_S) != 0
+    assert not lives(daemon)
+    assert run.state() == "cancelled"
+
+
+def test_a_kill_of_the_whole_group_leaves_the_watchdog(run: Run) -> None:
+    process = run.start("sh", "-c", DAEMON + "sleep 1000")
+    daemon = run.daemon()
+    os.killpg(process.pid, signal.SIGKILL)
+    until(lambda: not lives(daemon))
+
+
+def test_a_frozen_run_loses_its_command_and_says_so(run: Run) -> None:
+    run.query["lease_s"] = 30
+    process = run.start("sh", "-c", "trap 'exit 0' TERM; " + DAEMON + "sleep 1000 & wait")
+    daemon = run.daemon()
+    os.killpg(process.pid, signal.SIGSTOP)
+    until(lambda: not lives(daemon))
+    os.killpg(process.pid, signal.SIGCONT)
+    assert process.wait(LONGEST_WAIT_S) != 0
+
+
+def test_a_full_stderr_does_not_keep_the_command_alive(run: Run) -> None:
+    unread, full = os.pipe()
+    os.set_blocking(full, False)
+    with suppress(BlockingIOError):
+        while True:
+            os.write(full, b"x" * 512)
+    os.set_blocking(full, True)
+    run.stack.callback(os.close, unread)
+    run.stack.callback(os.close, full)
+    # The JVM itself would say that it has picked these up.
+    quiet = {name: value for name, value in os.environ.items() if not name.endswith("_OPTIONS")}
+    process = run.start("sh", "-c", DAEMON + "sleep 1000", stderr=full, env=quiet)
+    daemon = run.daemon()
+    process.terminate()
+    assert process.wait(LONGEST_WAIT_S) != 0
+    assert not lives(daemon)
+    assert run.state() == "cancelled"
+
+
+def test_the_command_is_told_what_was_down_from_the_start(run: Run, nodes: list[dict[str, Any]]) -> None:
+    agent = next(node for node in nodes if node["role"] == "agent" and node["site"] == "ams")
+    run.query["compute_sites"], run.query["inputs"][0]["sites"] = ["ams"], ["ams"]
+    run.query["labels"] = {"tollgate.holder": "restarted"}
+    run.client.submit(run.query)
+    os.kill(agent["pid"], signal.SIGSTOP)
+    try:
+        until(lambda: run.client.renew(run.query["id"]).down)
+        assert run.output("sh", "-c", 'cat "$TOLLGATE_DOWN_FILE"') == b"ams\n"
+    finally:
+        os.kill(agent["pid"], signal.SIGCONT)
