@@ -1,14 +1,18 @@
 package dev.tollgate.trino;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The size of each site and directed link, in millicores or kbit/s. */
-record Capacities(Map<String, Long> byName) {
+/** The size of each site and directed link, in millicores or kbit/s, and the longest lease of each listed tenant. */
+record Capacities(Map<String, Long> byName, Map<String, Double> longestLeasesS) {
     static Capacities of(Topology topology) {
         Map<String, Long> byName = new HashMap<>();
         topology.sites().forEach(site -> byName.put(site.name(), site.millicores()));
@@ -16,7 +20,15 @@ record Capacities(Map<String, Long> byName) {
             byName.put(link.a() + ">" + link.b(), link.kbps());
             byName.put(link.b() + ">" + link.a(), link.kbps());
         });
-        return new Capacities(byName);
+        Map<String, Double> longestLeasesS = new HashMap<>();
+        topology.tenants()
+                .forEach(tenant ->
+                        longestLeasesS.put(tenant.name(), requireNonNullElse(tenant.maxLeaseS(), Query.MAX_LEASE_S)));
+        return new Capacities(byName, longestLeasesS);
+    }
+
+    double longestLeaseS(String tenant) {
+        return longestLeasesS.getOrDefault(tenant, longestLeasesS.getOrDefault(TenantLimit.OTHERS, Query.MAX_LEASE_S));
     }
 
     /** The largest share that so many cores would be of one of those sites. */

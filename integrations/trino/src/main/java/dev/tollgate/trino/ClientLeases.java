@@ -4,9 +4,11 @@ import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,7 +19,33 @@ final class ClientLeases implements RouterLeases {
     private static final Duration CAPACITIES_AGE = Duration.ofMinutes(1);
     private static final Logger LOG = LoggerFactory.getLogger(ClientLeases.class);
 
-    private record Kept(Reservation reservation) implements Held {
+    private final class Kept implements Held {
+        private final Reservation reservation;
+        private volatile List<String> down;
+
+        Kept(Reservation reservation) {
+            this.reservation = reservation;
+            down = reservation.down();
+            reservation.onDown(latest -> down = latest);
+        }
+
+        @Override
+        public List<String> down() {
+            return down;
+        }
+
+        @Override
+        public void check() {
+            var unused = client.get(reservation.id()).thenAccept(found -> {
+                Lease lease = found.record() == null ? null : found.record().lease();
+                if (lease != null && lease.state() != Lease.State.HELD) {
+                    reservation.abandon();
+                } else if (lease != null) {
+                    down = lease.down();
+                }
+            });
+        }
+
         @Override
         public Decision decision() {
             return reservation.record().decision();
@@ -65,7 +93,7 @@ final class ClientLeases implements RouterLeases {
 
     @Override
     public CompletableFuture<Held> resume(String id) {
-        return client.resume(id).thenApply(Kept::new);
+        return client.resumeShared(id).thenApply(Kept::new);
     }
 
     @Override

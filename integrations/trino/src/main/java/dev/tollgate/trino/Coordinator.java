@@ -1,16 +1,40 @@
 package dev.tollgate.trino;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the router needs of a Trino cluster. */
 interface Coordinator {
-    /** One of its queries. The trace token is empty if it has none. */
-    record Listed(String queryId, String user, String traceToken, boolean ended) {}
+    /** One of its queries. The trace token is empty if it has none, and only then is its SQL given. */
+    record Listed(String queryId, String user, String traceToken, String state, Duration age, String sql) {
+        boolean ended() {
+            return state.equals("FINISHED") || state.equals("FAILED");
+        }
+    }
+
+    /** Nothing listens at its address, so no query runs there. */
+    final class NotRunning extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NotRunning(String message) {
+            super(message, null, false, false);
+        }
+    }
 
     /** Fails if it does not get the whole list. Trino keeps ended queries for a while, and they can be many. */
     CompletableFuture<List<Listed>> queries(boolean endedToo);
 
     /** It may fail, so the caller repeats it while the query is listed. */
     void kill(String queryId, String why);
+
+    /** Whether the router may view and kill that user's queries. Trino silently leaves any others out of its list. */
+    CompletableFuture<Boolean> shows(String user);
+
+    /** All that a view reads, through other views too. Empty for a table, and for a name that the cluster lacks. */
+    CompletableFuture<Set<String>> tablesBehind(String name);
+
+    /** Runs a query that needs nothing but a worker. Fails if that has not ended in a minute. */
+    CompletableFuture<?> runTrivialQuery();
 }

@@ -4,81 +4,110 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import io.vertx.core.Future;
-import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpResponseExpectation;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A coordinator's {@code /v1/query}. */
 final class HttpCoordinator implements Coordinator {
     private static final Logger LOG = LoggerFactory.getLogger(HttpCoordinator.class);
-    private static final int TIMEOUT_MS = 5000;
-    private static final Set<String> ENDED = Set.of("FINISHED", "FAILED");
     private static final List<String> NOT_ENDED =
             List.of("QUEUED", "WAITING_FOR_RESOURCES", "DISPATCHING", "PLANNING", "STARTING", "RUNNING", "FINISHING");
 
     /** A reader of only the first or only the last {@code state} would list no query in any of these. */
     private static final List<String> INNER_STATES = NOT_ENDED.subList(1, NOT_ENDED.size() - 1);
 
-    private record Info(@JsonProperty("queryId") String queryId, String state, JsonNode session) {
+    /** 409 and 410 say that it has ended. */
+    private static final Set<Integer> KILLED = Set.of(202, 409, 410);
+
+    private static final Pattern TIME = Pattern.compile("(\\d+(?:\\.\\d+)?)([a-z]+)");
+    private static final Map<String, Double> UNIT_MS =
+            Map.of("ns", 1e-6, "us", 1e-3, "ms", 1.0, "s", 1e3, "m", 60e3, "h", 3600e3, "d", 86_400e3);
+    private static final Duration UNKNOWN_AGE = Duration.ofDays(365);
+
+    private record Stats(
+            @JsonProperty("elapsedTime") @Nullable String elapsedTime) {}
+
+    private record Info(
+            @JsonProperty("queryId") String queryId,
+            String state,
+            @Nullable String query,
+            JsonNode session,
+            @JsonProperty("queryStats") @Nullable Stats queryStats) {
         Listed listed() {
+            Matcher time = TIME.matcher(queryStats == null ? "" : String.valueOf(queryStats.elapsedTime));
+            Double unitMs = time.matches() ? UNIT_MS.get(time.group(2)) : null;
+            String token = session.path("traceToken").asText("");
             return new Listed(
                     queryId,
                     session.path("user").asText(""),
-                    session.path("traceToken").asText(""),
-                    ENDED.contains(state));
+                    token,
+                    state,
+                    unitMs == null
+                            ? UNKNOWN_AGE
+                            : Duration.ofMillis((long) (Double.parseDouble(time.group(1)) * unitMs)),
+                    token.isEmpty() && query != null ? query : "");
         }
     }
 
-    private final RouterConfig.Cluster cluster;
-    private final HttpClient http;
-    private final MultiMap headers = HttpHeaders.headers();
+    private final String site;
+    private final CoordinatorHttp http;
+
+    /** With connections of their own, so that they delay no list and no kill. */
+    private final Probes probes;
 
     /** Trino 469 and older read one {@code state} and ignore the rest, so the filter is not trusted until it is proven. */
     private volatile boolean filtersByAllStates;
 
     HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
-        this.cluster = cluster;
-        HttpClientOptions options = new HttpClientOptions().setDecompressionSupported(true);
-        if (cluster.authority() != null) {
-            byte[] pem = Files.readAllBytes(folder.resolve(cluster.authority()));
-            options.setTrustOptions(new PemTrustOptions().addCertValue(Buffer.buffer(pem)));
-        }
-        http = vertx.createHttpClient(options);
-        headers.set("X-Trino-User", cluster.user());
-        if (cluster.passwordFile() != null) {
-            String password = Files.readString(folder.resolve(cluster.passwordFile()));
-            byte[] pair = (cluster.user() + ":" + password.replace("\uFEFF", "").strip())
-                    .getBytes(StandardCharsets.ISO_8859_1);
-            headers.set("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair));
-        }
+        site = cluster.site();
+        http = CoordinatorHttp.to(vertx, cluster, folder);
+        probes = new Probes(CoordinatorHttp.to(vertx, cluster, folder));
     }
 
     @Override
     public CompletableFuture<List<Listed>> queries(boolean endedToo) {
-        return (endedToo ? list("") : notEnded())
+        return standard((endedToo ? list("") : notEnded())
                 .map(infos -> infos.stream().map(Info::listed).toList())
                 // It may come back as another version.
-                .onFailure(fault -> filtersByAllStates = false)
-                .toCompletionStage()
-                .toCompletableFuture();
+                .onFailure(fault -> filtersByAllStates = false));
+    }
+
+    @Override
+    public void kill(String queryId, String why) {
+        http.kill(queryId, why).onComplete(reply -> {
+            if (reply.failed() || !KILLED.contains(reply.result().status())) {
+                Object cause = reply.failed()
+                        ? reply.cause()
+                        : "HTTP " + reply.result().status();
+                LOG.error("Cannot kill {} at {}: {}", queryId, site, String.valueOf(cause));
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shows(String user) {
+        return standard(probes.shows(user));
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> tablesBehind(String name) {
+        return standard(probes.tablesBehind(name));
+    }
+
+    @Override
+    public CompletableFuture<?> runTrivialQuery() {
+        return standard(probes.runTrivialQuery());
     }
 
     private Future<List<Info>> notEnded() {
@@ -91,29 +120,10 @@ final class HttpCoordinator implements Coordinator {
     }
 
     private Future<List<Info>> list(String filter) {
-        return send(HttpMethod.GET, filter, "", HttpResponseExpectation.SC_OK)
-                .map(body -> List.of(Json.parseReply(body.getBytes(), Info[].class)));
+        return http.get("/v1/query" + filter).map(reply -> List.of(Json.parseReply(reply.ok(), Info[].class)));
     }
 
-    @Override
-    public void kill(String queryId, String why) {
-        // 409 and 410 say that it has ended.
-        HttpResponseExpectation gone = reply -> Set.of(202, 409, 410).contains(reply.statusCode());
-        send(HttpMethod.PUT, "/" + queryId + "/killed", why, gone)
-                .onFailure(fault -> LOG.error("Cannot kill {} at {}: {}", queryId, cluster.site(), fault.getMessage()));
-    }
-
-    private Future<Buffer> send(HttpMethod method, String path, String body, HttpResponseExpectation expected) {
-        RequestOptions options = new RequestOptions()
-                .setMethod(method)
-                .setAbsoluteURI(cluster.url().resolve("/v1/query" + path).toString())
-                .setHeaders(HttpHeaders.headers().addAll(headers))
-                .setConnectTimeout(TIMEOUT_MS);
-        return http.request(options)
-                .compose(request -> request.send(body)
-                        .expecting(expected)
-                        .compose(reply -> reply.body())
-                        .timeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                        .onFailure(fault -> request.reset()));
+    private static <T> CompletableFuture<T> standard(Future<T> future) {
+        return future.toCompletionStage().toCompletableFuture();
     }
 }

@@ -11,19 +11,35 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tables that the gateway leaves out of its list: the target of UPDATE and of ALTER TABLE EXECUTE, and a table
- * that shares its name with a WITH query. The gateway has parsed the SQL, so a pass over its words is enough.
+ * Finds the tables that the gateway leaves out of its list: the target of UPDATE and of ALTER TABLE EXECUTE, what a grant
+ * or CREATE TABLE LIKE names, and a table that shares its name with a WITH query. It also finds what is written to. The
+ * gateway has parsed the SQL, so a pass over its words is enough.
  */
 final class OmittedTables {
-    static final Pattern TOKEN =
-            Pattern.compile("--[^\\r\\n]*+|/\\*.*?\\*/|'[^']*+'|(?:\"[^\"]*+\")++|\\w++|\\S", Pattern.DOTALL);
+    /** As Trino's lexer has them. A keyword can follow a number such as {@code 1.0} with no space between. */
+    static final Pattern TOKEN = Pattern.compile(
+            "--[^\\r\\n]*+|/\\*.*?\\*/|'[^']*+'|\\$\\$.*?\\$\\$|(?:\"[^\"]*+\")++"
+                    + "|(?:\\d[\\d_]*+\\.(?:\\d[\\d_]*+)?|\\.\\d[\\d_]*+)(?:e[+-]?\\d++)?|\\d++e[+-]\\d++|\\w++|\\S",
+            Pattern.DOTALL);
+
     private static final Set<String> BEFORE_TABLE = Set.of("from", "join", "table", "using");
-    private static final Set<String> BEFORE_DEFINITION = Set.of("with", "recursive", ",");
     private static final Set<String> BEFORE_TABLE_OR_COLUMN = Set.of(",", "(");
+
+    private static final Set<String> GRANTS = Set.of("Grant", "Deny", "Revoke", "ShowGrants");
+    private static final Set<String> MADE = Set.of("table", "view");
+    private static final Set<String> BEFORE_MADE = Set.of("create", "replace", "materialized");
+
+    /** Trino's own table functions, and what else can follow {@code TABLE(} before a bracket. */
+    private static final Set<String> NO_CONNECTORS_FUNCTIONS =
+            Set.of("sequence", "exclude_columns", "select", "values", "(");
+
+    private static final Pattern SCHEMA_AND_TABLE =
+            Pattern.compile("\\( (?:schema_name = > )?'(\\w+)' , (?:table_name = > )?'(\\w+)' [,)]");
 
     private record Scope(int from, int to) {}
 
@@ -33,6 +49,13 @@ final class OmittedTables {
     /** Named where a column could stand too. */
     final Set<String> possible = new HashSet<>();
 
+    /** Named in a grant, or renamed. */
+    final Set<String> schemas = new HashSet<>();
+
+    /** What gets rows, a definition or another's contents. A schema is given as a prefix, such as {@code hive.sales.*}. */
+    @Nullable
+    String target;
+
     private final Statement statement;
     private final List<String> tokens;
 
@@ -41,6 +64,9 @@ final class OmittedTables {
 
     /** For each token, the innermost bracket that is open there. */
     private final int[] openers;
+
+    /** For each token, the last FROM or SELECT before it that is not in closed brackets. Empty until it is needed. */
+    private int[] keywordsBefore = {};
 
     OmittedTables(Statement statement) {
         this.statement = statement;
@@ -53,6 +79,8 @@ final class OmittedTables {
         openers = new int[tokens.size()];
         matchBrackets();
         findTargets();
+        findGranted();
+        findLiked();
         if (!statement.catalog().isEmpty() && !statement.schema().isEmpty()) {
             findShadowed();
         }
@@ -72,35 +100,202 @@ final class OmittedTables {
         }
     }
 
-    private void findTargets() {
-        for (int i = 1; i < tokens.size(); i++) {
-            String verb = at(i - 1);
-            if (verb.equals("update") || verb.equals("table")) {
-                List<String> parts = new ArrayList<>(List.of(name(i)));
-                int end = i + 1;
-                for (; at(end).equals("."); end += 2) {
-                    parts.add(name(end + 1));
-                }
-                boolean target = verb.equals("update")
-                        ? at(end).equals("set") || at(end).equals("@")
-                        : at(end).equals("execute") && at(i - 2).equals("alter");
-                if (target) {
-                    certain.add(qualified(parts));
+    /** Whether it is EXPLAIN, with any options, of EXECUTE. */
+    boolean explainsAnExecute() {
+        return statement.type().startsWith("Explain") && at(explained()).equals("execute");
+    }
+
+    /** The name after DESCRIBE INPUT or DESCRIBE OUTPUT. Null for any other statement. */
+    @Nullable
+    String describedStatement() {
+        return statement.type().matches("Describe(In|Out)put") && !at(2).equals("(") ? name(2) : null;
+    }
+
+    /** The table functions, other than Trino's own. One that is not qualified is given as it is written. */
+    Set<String> functions() {
+        Set<String> names = new HashSet<>();
+        for (int i = 2; i < tokens.size(); i++) {
+            if (at(i - 2).equals("table") && at(i - 1).equals("(") && after(i).equals("(")) {
+                List<String> parts = parts(i);
+                if (parts.size() > 1) {
+                    names.add(qualified(parts));
+                } else if (!NO_CONNECTORS_FUNCTIONS.contains(at(i))) {
+                    names.add(at(i));
                 }
             }
         }
+        return names;
+    }
+
+    /**
+     * What a CALL works on: the table that its first two arguments name, as they do for the connectors' procedures on
+     * tables, and otherwise the procedure's whole catalog, as a prefix. Null for any other statement.
+     */
+    @Nullable
+    String called() {
+        int start = explained();
+        if (!at(start).equals("call")) {
+            return null;
+        }
+        List<String> procedure = parts(start + 1);
+        String catalog = inSession(procedure).get(0);
+        String arguments =
+                String.join(" ", tokens.subList(Math.min(tokens.size(), start + 2 * procedure.size()), tokens.size()));
+        Matcher table = SCHEMA_AND_TABLE.matcher(arguments);
+        return catalog + (table.lookingAt() ? "." + table.group(1) + "." + table.group(2) : ".*");
+    }
+
+    /** Every name that stands where a table could. It is for SQL that the gateway has not parsed. */
+    Set<String> anyNames() {
+        Set<String> names = new HashSet<>(certain);
+        for (int i = 1; i < tokens.size(); i++) {
+            String before = at(i - 1);
+            if (BEFORE_TABLE.contains(before) || BEFORE_TABLE_OR_COLUMN.contains(before) || before.equals("into")) {
+                List<String> parts = parts(i);
+                if (parts.size() == 3 || BEFORE_TABLE.contains(before) || isInFrom(i)) {
+                    names.add(qualified(parts));
+                }
+            }
+        }
+        return names;
+    }
+
+    /** Whether a FROM comes before it with no SELECT between, in its own brackets or those around them. */
+    private boolean isInFrom(int position) {
+        int[] keywords = keywordsBefore();
+        return keywords[position] >= 0 && at(keywords[position]).equals("from");
+    }
+
+    private int[] keywordsBefore() {
+        if (keywordsBefore.length == 0) {
+            keywordsBefore = new int[tokens.size()];
+            keywordsBefore[0] = -1;
+            for (int i = 1; i < tokens.size(); i++) {
+                int previous = at(i - 1).equals(")") && openers[i - 1] < i ? openers[i - 1] : i - 1;
+                keywordsBefore[i] = at(previous).equals("from") || at(previous).equals("select")
+                        ? previous
+                        : keywordsBefore[previous];
+            }
+        }
+        return keywordsBefore;
+    }
+
+    /** Where the statement proper begins, after any EXPLAIN and its options. */
+    private int explained() {
+        int start = 0;
+        while (at(start).equals("explain")) {
+            start++;
+            if (at(start).equals("(")
+                    && (at(start + 1).equals("type") || at(start + 1).equals("format"))) {
+                start = closers[start] + 1;
+            }
+            while (at(start).equals("analyze") || at(start).equals("verbose")) {
+                start++;
+            }
+        }
+        return start;
+    }
+
+    private void findTargets() {
+        for (int i = 1; i < tokens.size(); i++) {
+            String verb = at(i - 1);
+            if (verb.equals("update") && (after(i).equals("set") || after(i).equals("@"))) {
+                writes(i);
+            } else if (verb.equals("table") && at(i - 2).equals("alter") && after(i).equals("execute")) {
+                certain.add(qualified(parts(i)));
+            } else if (verb.equals("into")
+                    && (at(i - 2).equals("insert") || at(i - 2).equals("merge"))) {
+                writes(i);
+            }
+        }
+        int start = explained();
+        if (at(start).equals("create") || at(start).equals("refresh")) {
+            int kind = start + 1;
+            while (at(kind).equals("or") || BEFORE_MADE.contains(at(kind))) {
+                kind++;
+            }
+            if (MADE.contains(at(kind))) {
+                writes(at(kind + 1).equals("if") && at(kind + 2).equals("not") ? kind + 4 : kind + 1);
+            }
+        } else if (at(start).equals("alter")) {
+            findRenamed(at(start + 1).equals("materialized") ? start + 2 : start + 1);
+        }
+    }
+
+    private void writes(int position) {
+        target = qualified(parts(position));
+        certain.add(target);
+    }
+
+    /** Trino reads a new name that is not qualified as one beside the old, and the gateway does likewise. */
+    private void findRenamed(int kind) {
+        int old = at(kind + 1).equals("if") && at(kind + 2).equals("exists") ? kind + 3 : kind + 1;
+        int rename = old + 2 * parts(old).size() - 1;
+        if (!at(rename).equals("rename") || !at(rename + 1).equals("to")) {
+            return;
+        }
+        boolean schema = at(kind).equals("schema");
+        List<String> from = schema ? schema(parts(old)) : inSession(parts(old));
+        List<String> to = parts(rename + 2);
+        List<String> all = new ArrayList<>(from.subList(0, Math.max(0, from.size() - to.size())));
+        all.addAll(to);
+        target = String.join(".", all) + (schema ? ".*" : "");
+        (schema ? schemas : certain).addAll(List.of(String.join(".", from), String.join(".", all)));
+    }
+
+    private void findGranted() {
+        int on = GRANTS.contains(statement.type()) ? tokens.indexOf("on") : -1;
+        if (on < 0) {
+            return;
+        }
+        boolean hasKind = !at(on + 2).isEmpty() && !Set.of(".", "to", "from").contains(at(on + 2));
+        if (hasKind && at(on + 1).equals("schema")) {
+            schemas.add(String.join(".", schema(parts(on + 2))));
+        } else if (!hasKind || at(on + 1).equals("table")) {
+            certain.add(qualified(parts(hasKind ? on + 2 : on + 1)));
+        }
+    }
+
+    /** An expression never begins with LIKE, so after a bracket or a comma it is a table's element. */
+    private void findLiked() {
+        for (int i = 2; i < tokens.size(); i++) {
+            if (at(i - 1).equals("like") && BEFORE_TABLE_OR_COLUMN.contains(at(i - 2))) {
+                certain.add(qualified(parts(i)));
+            }
+        }
+    }
+
+    private List<String> parts(int position) {
+        List<String> parts = new ArrayList<>(List.of(name(position)));
+        for (int dot = position + 1; at(dot).equals("."); dot += 2) {
+            parts.add(name(dot + 1));
+        }
+        return parts;
+    }
+
+    /** The token after the name that begins there. */
+    private String after(int position) {
+        return at(position + 2 * parts(position).size() - 1);
+    }
+
+    private List<String> schema(List<String> parts) {
+        return parts.size() == 1 ? List.of(statement.catalog().toLowerCase(Locale.ROOT), parts.get(0)) : parts;
     }
 
     /** A WITH query's name is visible from the end of its definition to the end of the brackets around that. */
     private void findShadowed() {
         Map<String, List<Scope>> scopes = new HashMap<>();
         Set<Integer> definitions = new HashSet<>();
+        Set<Integer> definitionEnds = new HashSet<>();
         Set<Integer> recursive = new HashSet<>();
         for (int i = 0; i < tokens.size(); i++) {
             int as = at(i + 1).equals("(") ? closers[i + 1] + 1 : i + 1;
-            if (BEFORE_DEFINITION.contains(at(i - 1))
-                    && at(as).equals("as")
-                    && at(as + 1).equals("(")) {
+            // Windows and row patterns are also defined as name AS (...), after a comma.
+            boolean first = at(i - 1).equals("with")
+                    || (at(i - 1).equals("recursive") && at(i - 2).equals("with"));
+            boolean inWith = first || (at(i - 1).equals(",") && definitionEnds.contains(i - 2));
+            if (inWith && at(as).equals("as") && at(as + 1).equals("(")) {
+                definitionEnds.add(closers[as + 1]);
                 if (at(i - 1).equals("recursive")) {
                     recursive.add(openers[i]);
                 }
@@ -125,10 +320,15 @@ final class OmittedTables {
     }
 
     private String qualified(List<String> parts) {
-        List<String> session = List.of(statement.catalog(), statement.schema());
+        return String.join(".", inSession(parts));
+    }
+
+    private List<String> inSession(List<String> parts) {
+        List<String> session = List.of(
+                statement.catalog().toLowerCase(Locale.ROOT), statement.schema().toLowerCase(Locale.ROOT));
         List<String> all = new ArrayList<>(session.subList(0, Math.max(0, 3 - parts.size())));
         all.addAll(parts);
-        return String.join(".", all);
+        return all;
     }
 
     private String name(int position) {

@@ -13,14 +13,13 @@ import dev.tollgate.sizing.Sizes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,13 +44,23 @@ final class Router {
     private static final Map<String, String> NO_SPOOLING =
             Map.of("X-Trino-Query-Data-Encoding", "none", "x-trino-query-data-encoding", "none");
 
-    private static final Pattern OWN_ID = Pattern.compile("trino-[0-9a-f-]{36}(@[\\w.-]{1,63}(:\\d+)?)?");
+    static final String USER = "X-Trino-User";
+    private static final String ORIGINAL_USER = "X-Trino-Original-User";
+    private static final String PREPARED = "X-Trino-Prepared-Statement";
+
+    /**
+     * A post that names no user goes on with no lease, so that Trino can challenge it to sign in. If it has credentials that
+     * the gateway cannot read, it fails on this property before it runs.
+     */
+    private static final Map<String, String> NEEDS_A_USER =
+            Map.of("X-Trino-Session", "tollgate_needs_you_to_send_a_user_name=true");
+
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     /** The gateway's form of an answer. With errors it has no group, so even a gateway that drops them sends nothing. */
     record Route(String routingGroup, List<String> errors, Map<String, String> externalHeaders) {
         static Route to(String site, Map<String, String> headers) {
-            return new Route(GROUP_PREFIX + site, List.of(), headers);
+            return new Route(groupOf(site), List.of(), headers);
         }
 
         static Route refused(String why) {
@@ -59,12 +68,24 @@ final class Router {
         }
     }
 
+    /** A statement on its way to admission. {@code hungUp} completes if the gateway stops waiting for the answer. */
+    private record Post(
+            Statement statement,
+            StatementNames names,
+            Residency residency,
+            StartGate.Sender sender,
+            Map<String, String> headers,
+            CompletableFuture<?> hungUp) {}
+
     private final RouterConfig config;
     private final Supplier<Catalog> catalog;
     private final RouterLeases leases;
     private final Learner learner;
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
+    private final Predicate<String> switchedOn;
+    private final AtomicBoolean warnedOfShortLeases = new AtomicBoolean();
+    private volatile Residency residency;
 
     Router(
             RouterConfig config,
@@ -72,30 +93,37 @@ final class Router {
             RouterLeases leases,
             Sizes sizes,
             StartGate gate,
-            Map<String, SiteWatch> watches) {
+            Map<String, SiteWatch> watches,
+            Predicate<String> switchedOn) {
         this.config = config;
         this.catalog = catalog;
         this.leases = leases;
         learner = new Learner(sizes);
         this.gate = gate;
         this.watches = watches;
+        this.switchedOn = switchedOn;
+        residency = Residency.of(catalog.get());
     }
 
-    static boolean isOwnId(String traceToken) {
-        return OWN_ID.matcher(traceToken).matches();
+    static String groupOf(String site) {
+        return GROUP_PREFIX + site;
     }
 
     /** Never fails: whatever goes wrong is a refusal. {@code headers} gives the client's, by name in any case. */
-    CompletableFuture<Route> route(JsonNode request, Function<String, @Nullable String> headers) {
+    CompletableFuture<Route> route(
+            JsonNode request, Function<String, @Nullable String> headers, CompletableFuture<?> hungUp) {
         return CompletableFuture.completedFuture(request)
-                .thenCompose(asked -> decide(asked, headers))
+                .thenCompose(asked -> decide(asked, headers, hungUp))
                 .exceptionally(fault -> Route.refused(explain(fault)));
     }
 
     /** Call it several times a second. While statements wait at the gate, it learns sooner which have started. */
     void hurry() {
-        if (gate.hasQueue()) {
-            watches.values().forEach(SiteWatch::list);
+        for (SiteWatch watch : watches.values()) {
+            if (gate.hasQueue() || watch.hasHeirs()) {
+                watch.list();
+            }
+            watch.tellHeirs();
         }
         gate.advance();
     }
@@ -103,9 +131,10 @@ final class Router {
     /** Takes an event of Trino's HTTP listener. Only that of a completion has an end time. */
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
-        if (event.has("endTime") && isOwnId(id)) {
-            String user = event.path("context").path("user").asText();
-            watches.values().forEach(watch -> watch.ended(id, user));
+        String queryId = event.path("metadata").path("queryId").asText();
+        if (event.has("endTime")
+                && LeaseIds.isOwn(id)
+                && watches.values().stream().allMatch(watch -> watch.ended(id, queryId))) {
             JsonNode statistics = event.path("statistics");
             Actual actual = actual(statistics);
             leases.complete(id, actual);
@@ -115,16 +144,15 @@ final class Router {
         }
     }
 
-    private CompletableFuture<Route> decide(JsonNode request, Function<String, @Nullable String> headers) {
+    private CompletableFuture<Route> decide(
+            JsonNode request, Function<String, @Nullable String> headers, CompletableFuture<?> hungUp) {
         List<String> sites = config.clusters().stream()
                 .map(RouterConfig.Cluster::site)
-                .filter(site -> watch(site).usable())
+                .filter(site -> watch(site).usable() && switchedOn.test(site))
                 .toList();
         if (sites.isEmpty()) {
             throw new RoutingRefusal(
-                    complaints().isEmpty()
-                            ? "No Trino cluster answers the router. Try again later."
-                            : complaints().strip());
+                    "No Trino cluster answers the router, and is switched on in the gateway. Try again later.");
         }
         if (!Statement.isIn(request)) {
             return CompletableFuture.completedFuture(Route.to(sites.get(0), Map.of()));
@@ -134,65 +162,156 @@ final class Router {
             throw new RoutingRefusal(
                     "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
-        String id = "trino-" + UUID.randomUUID();
-        Statement statement = Statement.of(request);
-        List<String> able = statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites;
-        Query query = new StatementDemand(config, catalog.get(), learner).query(id, statement, able);
-        String site = config.site();
-        return (site == null ? CompletableFuture.completedFuture("") : leases.idSuffix(site))
-                .thenCompose(suffix -> leases.capacities()
-                        .thenCompose(capacities -> gate.enter(capacities.share(query.cores(), able))
-                                .thenCompose(pass -> admit(query.withId(id + suffix), sites, capacities, pass))));
+        Statement statement = Statement.of(request, config.userMapping(), headers.apply(PREPARED));
+        if (statement.user().isEmpty()) {
+            return CompletableFuture.completedFuture(Route.to(sites.get(0), NEEDS_A_USER));
+        }
+        Residency rules = residency();
+        StatementNames names = StatementNames.of(statement, rules.catalog());
+        List<String> able = names.allowedAmong(
+                statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites, rules);
+        StartGate.Sender sender =
+                new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
+        Post post = new Post(statement, names, rules, sender, headersFor(statement.user(), headers), hungUp);
+        for (String site : able) {
+            CompletableFuture<@Nullable String> earlier = watch(site).inherit(statement.digest());
+            if (earlier != null) {
+                return earlier.thenCompose(
+                        id -> id == null ? enter(post, able) : CompletableFuture.completedFuture(send(post, site, id)));
+            }
+        }
+        return enter(post, able);
+    }
+
+    private Residency residency() {
+        Catalog current = catalog.get();
+        Residency known = residency;
+        if (!known.catalog().equals(current)) {
+            known = Residency.of(current);
+            residency = known;
+        }
+        return known;
+    }
+
+    /**
+     * Trino runs the statement as the user in the header, or refuses it. It would put its own mapping of a login in that
+     * header's place, unless there is an original user to map instead.
+     */
+    private Map<String, String> headersFor(String user, Function<String, @Nullable String> clients) {
+        Map<String, String> headers = new HashMap<>(config.sharedSpooling() ? Map.of() : NO_SPOOLING);
+        headers.put(USER, user);
+        headers.put(USER.toLowerCase(Locale.ROOT), user);
+        if (clients.apply(ORIGINAL_USER) == null) {
+            headers.put(ORIGINAL_USER, user);
+        }
+        return headers;
     }
 
     /** Only the cluster that began a transaction knows it, and nothing tells the router which one that was. */
     private List<String> transactionSite(List<String> usable) {
         String site = config.clusters().get(0).site();
         if (!usable.contains(site)) {
-            throw new RoutingRefusal(
-                    "Transactions run at " + site + ", whose cluster cannot be used now." + complaints());
+            throw new RoutingRefusal("Transactions run at " + site + ", whose cluster cannot be used now.");
         }
         return List.of(site);
     }
 
-    private CompletableFuture<Route> admit(
-            Query query, List<String> usable, Capacities capacities, StartGate.Pass pass) {
-        return leases.reserve(query)
-                .whenComplete((lease, fault) -> {
-                    if (fault != null && cause(fault) instanceof TollgateException failed && failed.status() == 0) {
-                        leases.cancel(query.id()); // It may have been admitted all the same.
-                    }
-                })
-                .thenApply(lease -> follow(lease, usable, capacities, pass))
-                .whenComplete((route, fault) -> {
-                    if (fault != null || !route.errors().isEmpty()) {
-                        pass.leave();
-                    }
-                });
+    private CompletableFuture<Route> enter(Post post, List<String> able) {
+        return leases.capacities().thenCompose(capacities -> enter(post, able, capacities));
     }
 
-    private Route follow(RouterLeases.Held lease, List<String> sites, Capacities capacities, StartGate.Pass pass) {
+    private CompletableFuture<Route> enter(Post post, List<String> able, Capacities capacities) {
+        double leaseS = leaseS(post.statement.user(), capacities);
+        String id = LeaseIds.fresh(leaseS);
+        StatementDemand demand = new StatementDemand(config, post.residency.catalog(), learner);
+        Function<List<String>, Query> at =
+                sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
+        Fitness fitness = new Fitness(post.statement, post.names, post.residency, this::watch);
+        Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
+        return gate.enter(capacities.share(at.apply(able).cores(), able), post.sender, maxWait)
+                .thenCompose(pass -> CompletableFuture.completedFuture(able)
+                        .thenCompose(fitness::among)
+                        .thenCompose(fit -> admit(at.apply(fit), post, pass))
+                        .thenApply(lease -> follow(lease, post, capacities, pass))
+                        .whenComplete((route, fault) -> {
+                            if (fault != null || !route.errors().isEmpty()) {
+                                pass.leave();
+                            }
+                        }));
+    }
+
+    /** A longer lease than its tenant may have would be rejected. */
+    private double leaseS(String tenant, Capacities capacities) {
+        double allowedS = Math.max(RouterConfig.LEAST_LEASE_S, capacities.longestLeaseS(tenant));
+        if (allowedS < config.leaseS() && !warnedOfShortLeases.getAndSet(true)) {
+            LOG.warn(
+                    "The max_lease_s of {} is below lease_s, so such tenants' queries can outlive their leases while no router runs",
+                    tenant);
+        }
+        return Math.min(allowedS, config.leaseS());
+    }
+
+    private CompletableFuture<RouterLeases.Held> admit(Query query, Post post, StartGate.Pass pass) {
+        // Some wait is left, since none would mean the tenant's default.
+        double waitS = Math.min(
+                query.maxWaitS(),
+                Math.max(1, query.maxWaitS() - pass.sinceArrival().toSeconds()));
+        return leases.idSuffix(homeOf(query)).thenCompose(suffix -> {
+            String id = query.id() + suffix;
+            if (post.hungUp.isDone()) {
+                throw new RoutingRefusal("The gateway has stopped waiting.");
+            }
+            var unused = post.hungUp.thenRun(() -> leases.cancel(id));
+            return leases.reserve(query.withId(id).withMaxWaitS(waitS)).whenComplete((lease, fault) -> {
+                if (fault != null && Faults.cause(fault) instanceof TollgateException failed && failed.status() == 0) {
+                    leases.cancel(id); // It may have been admitted all the same.
+                }
+            });
+        });
+    }
+
+    /** The router's own site, or else one where the query is likely to run. Tollgate then names a cell that is up. */
+    private String homeOf(Query query) {
+        List<String> able = requireNonNull(query.computeSites());
+        return config.site() != null
+                ? config.site()
+                : query.inputs().stream()
+                        .flatMap(input -> input.sites().stream())
+                        .filter(able::contains)
+                        .findFirst()
+                        .orElse(able.get(0));
+    }
+
+    private Route follow(RouterLeases.Held lease, Post post, Capacities capacities, StartGate.Pass pass) {
         Decision decision = lease.decision();
         if (decision instanceof Decision.Rejection no) {
-            String absent =
-                    sites.size() < watches.size() ? " Only the clusters at " + sites + " answer." + complaints() : "";
-            return Route.refused(no.message() + absent + " (" + no.reason() + "; tollgate explain " + no.id() + ")");
+            List<String> absent = watches.keySet().stream()
+                    .filter(site -> !watch(site).usable()
+                            || !switchedOn.test(site)
+                            || watch(site).workers.missing())
+                    .sorted()
+                    .toList();
+            return Route.refused(
+                    no.message() + (absent.isEmpty() ? "" : " The clusters at " + absent + " cannot be used.") + " ("
+                            + no.reason() + "; tollgate explain " + no.id() + ")");
         }
         if (lease.remaining().isZero()) {
+            lease.abandon();
+            leases.cancel(decision.id());
             return Route.refused("Its lease " + decision.id() + " ended before it could start. Try again.");
         }
         String site = requireNonNull(SiteWatch.siteOf(decision));
         pass.admitted(
                 site,
                 capacities.share(((Decision.Admission) decision).placement().reserved()));
-        watch(site).expect(lease, pass);
-        Map<String, String> headers = new HashMap<>(config.sharedSpooling() ? Map.of() : NO_SPOOLING);
-        headers.put(TRACE_TOKEN, decision.id());
-        return Route.to(site, headers);
+        watch(site).expect(lease, pass, post.statement);
+        return send(post, site, decision.id());
     }
 
-    private String complaints() {
-        return watches.values().stream().map(SiteWatch::complaint).collect(Collectors.joining());
+    private static Route send(Post post, String site, String id) {
+        Map<String, String> headers = new HashMap<>(post.headers);
+        headers.put(TRACE_TOKEN, id);
+        return Route.to(site, headers);
     }
 
     private SiteWatch watch(String site) {
@@ -200,7 +319,7 @@ final class Router {
     }
 
     private static String explain(Throwable fault) {
-        Throwable cause = cause(fault);
+        Throwable cause = Faults.cause(fault);
         if (cause instanceof RoutingRefusal || cause instanceof InvalidInputException) {
             return String.valueOf(cause.getMessage());
         }
@@ -212,10 +331,6 @@ final class Router {
         }
         LOG.error("Refusing a query", cause);
         return "The router failed. Tell the platform team.";
-    }
-
-    private static Throwable cause(Throwable fault) {
-        return fault instanceof CompletionException && fault.getCause() != null ? fault.getCause() : fault;
     }
 
     private static Actual actual(JsonNode statistics) {

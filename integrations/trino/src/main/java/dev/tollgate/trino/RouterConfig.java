@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The router's file. Its paths count from the file's folder.
  *
- * @param site where the router is, which makes the nearest cell its queries' home; null for any cell
+ * @param gateway null if the router is not to ask it which clusters are switched on
+ * @param site where the router is, which makes the nearest cell its queries' home; null for a cell near each query
  * @param sharedSpooling whether any cluster can serve any other's spooled segments
  */
 public record RouterConfig(
@@ -22,6 +23,8 @@ public record RouterConfig(
         Security security,
         String catalog,
         List<Cluster> clusters,
+        @Nullable Gateway gateway,
+        List<UserMapping> userMapping,
         @Nullable String site,
         double durationS,
         double coresPerGb,
@@ -32,6 +35,18 @@ public record RouterConfig(
         double startTimeoutS,
         boolean sharedSpooling,
         @Nullable String sizesFile) {
+    /** Nothing stops a query while no router runs. So a lease covers the example's query.max-run-time of 4 h, and a late start. */
+    static final double DEFAULT_LEASE_S = 15_300;
+
+    static final double LEAST_LEASE_S = 10;
+
+    /** Where the gateway lists its clusters. */
+    public record Gateway(URI url, @Nullable String authority) {
+        public Gateway {
+            checkUrl(url);
+        }
+    }
+
     /** Every caller must show a certificate from the authority. */
     public record Security(String authority, String certificate, String key) {
         public Security {
@@ -51,11 +66,8 @@ public record RouterConfig(
         public Cluster {
             Require.name("site", site);
             user = requireNonNullElse(user, "tollgate");
-            String scheme = String.valueOf(Require.present("url", url).getScheme());
-            if (!scheme.matches("https?") || url.getHost() == null || url.getUserInfo() != null) {
-                throw new InvalidInputException("url", "is not a coordinator's address. Write https://HOST:PORT.");
-            }
-            if (passwordFile != null && scheme.equals("http")) {
+            checkUrl(url);
+            if (passwordFile != null && url.getScheme().equals("http")) {
                 throw new InvalidInputException("url", "would send the password unencrypted. Use https.");
             }
         }
@@ -66,6 +78,7 @@ public record RouterConfig(
         if (clusters.stream().map(Cluster::site).distinct().count() < clusters.size()) {
             throw new InvalidInputException("clusters", "names a site twice. Give each site one cluster.");
         }
+        userMapping = Require.entries("user_mapping", userMapping, 0, 1000);
         if (site != null) {
             Require.name("site", site);
         }
@@ -74,8 +87,15 @@ public record RouterConfig(
         Require.between("min_cores", minCores, 0.001, 1e6);
         Require.between("max_cores", maxCores, minCores, 1e6);
         Require.between("max_wait_s", maxWaitS, 0, 3600);
-        Require.between("lease_s", leaseS, 10, Query.MAX_LEASE_S);
+        Require.between("lease_s", leaseS, LEAST_LEASE_S, Query.MAX_LEASE_S);
         Require.between("start_timeout_s", startTimeoutS, 1, 86_400);
+    }
+
+    private static void checkUrl(URI url) {
+        String scheme = String.valueOf(Require.present("url", url).getScheme());
+        if (!scheme.matches("https?") || url.getHost() == null || url.getUserInfo() != null) {
+            throw new InvalidInputException("url", "is not a server's address. Write https://HOST:PORT.");
+        }
     }
 
     @JsonCreator
@@ -84,6 +104,8 @@ public record RouterConfig(
             @Nullable Security security,
             @Nullable String catalog,
             @Nullable List<Cluster> clusters,
+            @Nullable Gateway gateway,
+            @Nullable List<UserMapping> userMapping,
             @Nullable String site,
             @Nullable Double durationS,
             @Nullable Double coresPerGb,
@@ -99,13 +121,15 @@ public record RouterConfig(
                 Require.present("security", security),
                 Require.present("catalog", catalog),
                 Require.present("clusters", clusters),
+                gateway,
+                requireNonNullElse(userMapping, List.of()),
                 site,
                 requireNonNullElse(durationS, 60.0),
                 requireNonNullElse(coresPerGb, 0.2),
                 requireNonNullElse(minCores, 0.1),
                 requireNonNullElse(maxCores, 64.0),
                 requireNonNullElse(maxWaitS, 0.0),
-                requireNonNullElse(leaseS, 60.0),
+                requireNonNullElse(leaseS, DEFAULT_LEASE_S),
                 // By default Trino lets a client start its query up to 5 minutes after posting it.
                 requireNonNullElse(startTimeoutS, 330.0),
                 requireNonNullElse(sharedSpooling, false),

@@ -4,6 +4,7 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,12 @@ interface RouterLeases {
 
         /** How long the query may run if no further renewal succeeds. */
         Duration remaining();
+
+        /** The sites and links that did not answer Tollgate when it last said. */
+        List<String> down();
+
+        /** Asks, without renewing, whether the lease has ended, and what is down. */
+        void check();
 
         void abandon();
     }

@@ -23,10 +23,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +58,8 @@ public final class RouterServer implements AutoCloseable {
             .setEventLoopPoolSize(2)
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
 
+    private final Map<String, SiteWatch> watches = new HashMap<>();
+
     private RouterServer() {}
 
     /** The paths in {@code config} count from {@code folder}. */
@@ -73,12 +79,12 @@ public final class RouterServer implements AutoCloseable {
     @Override
     public void close() {
         vertx.close().await();
+        watches.values().forEach(SiteWatch::abandonAll);
     }
 
     private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, RouterLeases leases)
             throws IOException {
         Duration startTimeout = Duration.ofMillis((long) (config.startTimeoutS() * 1000));
-        Map<String, SiteWatch> watches = new HashMap<>();
         StartGate gate = new StartGate(watches.keySet(), System::nanoTime);
         for (RouterConfig.Cluster cluster : config.clusters()) {
             Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);
@@ -86,7 +92,7 @@ public final class RouterServer implements AutoCloseable {
                     cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, System::nanoTime));
         }
         Sizes sizes = new Sizes(config.sizesFile() == null ? null : folder.resolve(config.sizesFile()));
-        Router router = new Router(config, catalog, leases, sizes, gate, watches);
+        Router router = new Router(config, catalog, leases, sizes, gate, watches, switchedOn(config.gateway(), folder));
         try {
             vertx.createHttpServer(options(config.security(), folder))
                     .requestHandler(request -> handle(router, request))
@@ -102,6 +108,17 @@ public final class RouterServer implements AutoCloseable {
                 0, SiteWatch.PERIOD.toMillis(), timer -> watches.values().forEach(SiteWatch::sweep));
         vertx.setPeriodic(HURRY_MS, timer -> router.hurry());
         LOG.info("Routing at https://{}/route", config.listen());
+    }
+
+    private Predicate<String> switchedOn(RouterConfig.@Nullable Gateway gateway, Path folder) throws IOException {
+        if (gateway == null) {
+            LOG.warn("No gateway is configured, so statements will also go to a cluster that is switched off there");
+            return site -> true;
+        }
+        Path authority = gateway.authority() == null ? null : folder.resolve(gateway.authority());
+        GatewayGroups groups = new GatewayGroups(new CoordinatorHttp(vertx, gateway.url(), authority));
+        vertx.setPeriodic(0, SiteWatch.PERIOD.toMillis(), timer -> groups.refresh());
+        return groups;
     }
 
     private static HttpServerOptions options(RouterConfig.Security security, Path folder) throws IOException {
@@ -134,7 +151,16 @@ public final class RouterServer implements AutoCloseable {
     }
 
     private static void route(Router router, HttpServerRequest request, JsonNode body) {
-        Future.fromCompletionStage(router.route(body, request::getHeader))
+        CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+        request.response().closeHandler(closed -> {
+            if (!request.response().ended()) {
+                hungUp.complete(true);
+            }
+        });
+        Function<String, @Nullable String> headers = name -> request.headers().contains(name)
+                ? String.join(",", request.headers().getAll(name))
+                : null;
+        Future.fromCompletionStage(router.route(body, headers, hungUp))
                 .onSuccess(route -> request.response()
                         .putHeader("Content-Type", "application/json")
                         .end(MAPPER.valueToTree(route).toString()));

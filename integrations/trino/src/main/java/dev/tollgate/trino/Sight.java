@@ -1,71 +1,51 @@
 package dev.tollgate.trino;
 
-import dev.tollgate.trino.Coordinator.Listed;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
-/** Whether a cluster's list can be trusted: Trino silently leaves out the queries that its reader may not view. */
+/** Whose queries a cluster shows to the router. Trino silently leaves out those that its reader may not view. */
 final class Sight {
-    private static final Logger LOG = LoggerFactory.getLogger(Sight.class);
+    /** Trino's rules can change under a running query anyway, so a test need not be newer than this. */
+    private static final Duration KEPT = Duration.ofSeconds(10);
+
+    private static final int MAX_USERS = 10_000;
+
+    private record Test(long askedNanos, CompletableFuture<Boolean> shown) {}
 
     private final RouterConfig.Cluster cluster;
+    private final Coordinator coordinator;
+    private final LongSupplier nanos;
+    private final Map<String, Test> byUser = new LinkedHashMap<>();
 
-    /** Users with a query that ended unlisted, and since when. It may only have been short. */
-    private final Map<String, Long> doubted = new HashMap<>();
-
-    private final Set<String> hidden = new HashSet<>();
-    private boolean sawAnotherUser;
-
-    Sight(RouterConfig.Cluster cluster) {
+    Sight(RouterConfig.Cluster cluster, Coordinator coordinator, LongSupplier nanos) {
         this.cluster = cluster;
+        this.coordinator = coordinator;
+        this.nanos = nanos;
     }
 
-    void endedUnlisted(String user, long nowNanos) {
-        doubted.putIfAbsent(user, nowNanos);
-    }
-
-    /** The coordinator may be restarting, which empties its list. */
-    void dropDoubts() {
-        doubted.clear();
-    }
-
-    void listed(List<Listed> queries, boolean endedToo, long askedNanos) {
-        for (Listed query : queries) {
-            sawAnotherUser |= !query.user().equals(cluster.user());
-            doubted.remove(query.user());
-            if (hidden.remove(query.user()) && hidden.isEmpty()) {
-                LOG.info("The cluster at {} shows its queries again", cluster.site());
-            }
-        }
-        Map.copyOf(doubted).forEach((user, sinceNanos) -> {
-            if (endedToo && askedNanos - sinceNanos > 0) {
-                doubted.remove(user);
-                hidden.add(user);
-                LOG.error("Sending nothing to {}. {}", cluster.site(), cure());
+    /** Fails with a {@link RoutingRefusal} if the cluster hides that user's queries. */
+    CompletableFuture<?> require(String user) {
+        return shows(user, nanos.getAsLong() - KEPT.toNanos()).thenAccept(shown -> {
+            if (!shown) {
+                throw new RoutingRefusal("it hides queries of " + user + " from the router. Let the Trino user '"
+                        + cluster.user() + "' view and kill everyone's");
             }
         });
     }
 
-    boolean needsLongList() {
-        return !doubted.isEmpty() || blind();
-    }
-
-    boolean blind() {
-        return !hidden.isEmpty();
-    }
-
-    /** Only then does a query's absence from the list show that it is not running. */
-    boolean proven() {
-        return sawAnotherUser && !blind();
-    }
-
-    String cure() {
-        return "The cluster at " + cluster.site() + " hides queries from the router. Let the Trino user '"
-                + cluster.user() + "' view and kill everyone's.";
+    /** By a test that began no earlier than that. */
+    synchronized CompletableFuture<Boolean> shows(String user, long sinceNanos) {
+        Test test = byUser.remove(user);
+        if (test == null || test.askedNanos - sinceNanos < 0 || test.shown.isCompletedExceptionally()) {
+            test = new Test(nanos.getAsLong(), coordinator.shows(user));
+        }
+        byUser.put(user, test);
+        if (byUser.size() > MAX_USERS) {
+            byUser.remove(byUser.keySet().iterator().next());
+        }
+        return test.shown;
     }
 }

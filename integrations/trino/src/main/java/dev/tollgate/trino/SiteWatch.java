@@ -1,14 +1,17 @@
 package dev.tollgate.trino;
 
+import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Decision;
 import dev.tollgate.trino.Coordinator.Listed;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,46 +33,18 @@ final class SiteWatch {
     /** A query's event, which has the figures of what it used, gets until the next sweep to arrive. */
     private static final Duration EVENT_WAIT = PERIOD.multipliedBy(3).dividedBy(4);
 
-    private static final int MAX_GIVEN_UP = 10_000;
+    /** A long lease is renewed too seldom to hear of its cancellation. */
+    private static final Duration CHECK_PERIOD = Duration.ofSeconds(20);
+
+    /** Tollgate's answers that an ID has no lease. */
+    private static final Set<Integer> NO_LEASE = Set.of(400, 404, 410);
+
     private static final Logger LOG = LoggerFactory.getLogger(SiteWatch.class);
 
-    private static final class Run {
-        final long sinceNanos;
-
-        /** Null while it is being taken over, or if that failed. */
-        RouterLeases.@Nullable Held lease;
-
-        /** Trino's ID, once the query has been seen. */
-        @Nullable
-        String queryId;
-
-        /** Null for one that was taken over. */
-        StartGate.@Nullable Pass pass;
-
-        boolean doomed;
-
-        /** Whether it would have been cancelled, had the list been proven. */
-        boolean overdue;
-
-        /** Whether it was missing from the last list, and since when. */
-        boolean over;
-
-        long overNanos;
-
-        Run(long sinceNanos) {
-            this.sinceNanos = sinceNanos;
-        }
-
-        void leaveGate() {
-            if (pass != null) {
-                pass.leave();
-            }
-        }
-    }
-
+    final Coordinator coordinator;
+    final Sight sight;
+    final Workers workers;
     private final String site;
-    private final Coordinator coordinator;
-    private final Sight sight;
     private final RouterLeases leases;
     private final StartGate gate;
     private final Duration startTimeout;
@@ -79,9 +54,10 @@ final class SiteWatch {
     /** The list that is on its way may still show these as running. */
     private final Set<String> endedWhileListing = new HashSet<>();
 
-    /** The latest that were cancelled as never started. The end of one shows that it ran. */
-    private final Set<String> givenUp = new LinkedHashSet<>();
+    /** Heirs go on to other watches, so they are told outside the lock. */
+    private final Queue<Runnable> news = new ConcurrentLinkedQueue<>();
 
+    private final UnmarkedFailures unmarked = new UnmarkedFailures();
     private boolean listing;
     private boolean everListed;
     private @Nullable Boolean reachable;
@@ -95,7 +71,8 @@ final class SiteWatch {
             Duration startTimeout,
             LongSupplier nanos) {
         site = cluster.site();
-        sight = new Sight(cluster);
+        sight = new Sight(cluster, coordinator, nanos);
+        workers = new Workers(cluster, coordinator, nanos.getAsLong());
         this.coordinator = coordinator;
         this.leases = leases;
         this.gate = gate;
@@ -112,43 +89,59 @@ final class SiteWatch {
 
     /** Nothing is sent to a cluster at which it could not be killed. */
     synchronized boolean usable() {
-        return Boolean.TRUE.equals(reachable) && !sight.blind();
+        return Boolean.TRUE.equals(reachable);
     }
 
-    /** What to tell an analyst if the cluster hides queries, and otherwise nothing. */
-    synchronized String complaint() {
-        return sight.blind() ? " " + sight.cure() : "";
-    }
-
-    synchronized void expect(RouterLeases.Held lease, StartGate.Pass pass) {
-        Run run = new Run(nanos.getAsLong());
+    synchronized void expect(RouterLeases.Held lease, StartGate.Pass pass, Statement statement) {
+        Run run = new Run(lease.decision().id(), statement.user(), nanos.getAsLong());
         run.lease = lease;
         run.pass = pass;
-        runs.put(lease.decision().id(), run);
+        run.digest = statement.digest();
+        run.sqlDigest = Statement.digestOf(statement.sql());
+        runs.put(run.id, run);
     }
 
-    /** Takes a query's completion event, which may be another cluster's. */
-    synchronized void ended(String id, String user) {
+    /**
+     * Trino may answer a post with a challenge to sign in, and the client then posts it again. Null if no such post is
+     * waiting to start. The future gives that post's ID once it has had its grace, or null if it starts after all.
+     */
+    synchronized @Nullable CompletableFuture<@Nullable String> inherit(String digest) {
+        for (Run run : runs.values()) {
+            if (run.queryId == null && run.heir == null && run.doom == null && digest.equals(run.digest)) {
+                run.heir = new CompletableFuture<>();
+                return run.heir;
+            }
+        }
+        return null;
+    }
+
+    synchronized boolean hasHeirs() {
+        return runs.values().stream().anyMatch(run -> run.heir != null);
+    }
+
+    /** Call it several times a second, while holding no lock. */
+    void tellHeirs() {
+        while (!news.isEmpty()) {
+            news.remove().run();
+        }
+    }
+
+    /** Takes a query's completion event, which may be another cluster's. Returns false if the lease is another query's. */
+    synchronized boolean ended(String id, String queryId) {
         Run run = runs.get(id);
-        if (givenUp.remove(id) || (run != null && run.queryId == null)) {
-            sight.endedUnlisted(user, nanos.getAsLong());
+        if (run != null && run.queryId != null && !run.queryId.equals(queryId)) {
+            return false;
+        }
+        if (run != null && run.pass != null) {
+            run.pass.started();
         }
         forget(id);
-    }
-
-    /** Stops renewing the lease, if it is kept here. */
-    private void forget(String id) {
-        endedWhileListing.add(id);
-        Run run = runs.remove(id);
-        if (run != null && run.lease != null) {
-            run.lease.abandon();
-            run.leaveGate();
-        }
+        return true;
     }
 
     /** Call it once every {@link #PERIOD}. Kills do not wait for the list, which may be slow. */
     synchronized void sweep() {
-        runs.forEach(this::enforce);
+        List.copyOf(runs.values()).forEach(this::enforce);
         list();
     }
 
@@ -168,9 +161,33 @@ final class SiteWatch {
             if (fault == null) {
                 reconcile(queries, endedToo, askedNanos);
             } else {
-                unreachable(fault);
+                unreachable(Faults.cause(fault), askedNanos);
             }
         });
+    }
+
+    /** Stops renewing the leases, and leaves them to the next router. */
+    synchronized void abandonAll() {
+        List.copyOf(runs.keySet()).forEach(this::forget);
+    }
+
+    /** Stops renewing the lease, if it is kept here. */
+    private void forget(String id) {
+        endedWhileListing.add(id);
+        Run run = runs.remove(id);
+        if (run != null && run.lease != null) {
+            run.lease.abandon();
+            run.leaveGate();
+            tellHeir(run, null);
+        }
+    }
+
+    private void tellHeir(Run run, @Nullable String id) {
+        CompletableFuture<@Nullable String> heir = run.heir;
+        run.heir = null;
+        if (heir != null) {
+            news.add(() -> heir.complete(id));
+        }
     }
 
     /**
@@ -178,24 +195,30 @@ final class SiteWatch {
      * only be in a state that the filter does not name.
      */
     private boolean needsLongList(long nowNanos) {
-        if (runs.values().stream().anyMatch(run -> run.over && nowNanos - run.overNanos >= EVENT_WAIT.toNanos())) {
-            return true;
-        }
-        long dueNanos = nowNanos - LONG_LIST_PERIOD.toNanos();
-        return longListNanos - dueNanos <= 0
-                && (sight.needsLongList()
-                        || runs.values().stream()
-                                .anyMatch(run -> run.queryId == null && run.sinceNanos - dueNanos <= 0));
+        boolean due = isPast(longListNanos, LONG_LIST_PERIOD, nowNanos);
+        return runs.values().stream()
+                .anyMatch(run ->
+                        (run.over && isPast(run.overNanos, EVENT_WAIT, nowNanos) && nowNanos - run.testDueNanos >= 0)
+                                || (run.heir != null && isPast(run.sinceNanos, StartGate.GRACE, nowNanos))
+                                || (due && run.queryId == null && isPast(run.sinceNanos, LONG_LIST_PERIOD, nowNanos)));
     }
 
-    /** Its queries may still be running, so their leases are kept. */
-    private synchronized void unreachable(Throwable fault) {
+    /** Its queries may still be running, so their leases are kept. One that was never seen is kept while it may have started. */
+    private synchronized void unreachable(Throwable fault, long askedNanos) {
         listing = false;
         if (!Boolean.FALSE.equals(reachable)) {
             LOG.warn("Sending nothing to {}, whose queries cannot be listed: {}", site, fault.getMessage());
         }
         reachable = false;
-        sight.dropDoubts();
+        for (Run run : List.copyOf(runs.values())) {
+            run.leaveGate();
+            tellHeir(run, null);
+            boolean dead = fault instanceof Coordinator.NotRunning
+                    || (run.lease != null && run.lease.down().contains(site));
+            if (dead && run.queryId == null && isPast(run.sinceNanos, startTimeout, askedNanos)) {
+                giveUp(run);
+            }
+        }
     }
 
     private synchronized void reconcile(List<Listed> queries, boolean endedToo, long askedNanos) {
@@ -204,103 +227,204 @@ final class SiteWatch {
             LOG.info("The cluster at {} answers", site);
         }
         reachable = true;
-        sight.listed(queries, endedToo, askedNanos);
+        workers.listed(queries, askedNanos);
+        List<Listed> own = queries.stream()
+                .filter(query -> LeaseIds.isOwn(query.traceToken()) && !endedWhileListing.contains(query.traceToken()))
+                .toList();
         Set<String> running = new HashSet<>();
-        for (Listed query : queries) {
-            String id = query.traceToken();
-            if (!Router.isOwnId(id) || endedWhileListing.contains(id)) {
-                continue;
+        for (Listed query : own) {
+            if (!query.ended() && seen(query, askedNanos)) {
+                running.add(query.traceToken());
             }
-            if (!query.ended()) {
-                running.add(id);
-                seen(id, query.queryId()).over = false;
-            } else if (runs.containsKey(id)) {
-                seen(id, query.queryId());
-            } else if (!everListed) {
+        }
+        for (Listed query : own) {
+            if (query.ended() && runs.containsKey(query.traceToken())) {
+                seen(query, askedNanos);
+            } else if (query.ended() && !everListed) {
                 // The first list also shows what ended while no router was there to hear of it.
-                complete(id);
+                complete(query.traceToken());
             }
+        }
+        if (endedToo) {
+            unmarked.blame(queries, runs.values());
         }
         everListed = true;
-        new LinkedHashMap<>(runs).forEach((id, run) -> {
-            if (!running.contains(id)) {
-                missing(id, run, endedToo, askedNanos);
+        for (Run run : List.copyOf(runs.values())) {
+            if (!running.contains(run.id)) {
+                missing(run, endedToo, askedNanos);
             }
-        });
-    }
-
-    private Run seen(String id, String queryId) {
-        boolean known = runs.containsKey(id);
-        Run run = runs.computeIfAbsent(id, key -> new Run(nanos.getAsLong()));
-        run.queryId = queryId;
-        run.leaveGate();
-        if (!known) {
-            var unused = leases.resume(id).whenComplete((lease, fault) -> resumed(id, run, lease));
         }
-        return run;
     }
 
-    private synchronized void resumed(String id, Run run, RouterLeases.@Nullable Held lease) {
-        boolean wanted = run.equals(runs.get(id));
+    /** Returns whether the lease is this query's. Of two posts that were given one lease, only the first to start has it. */
+    private boolean seen(Listed query, long askedNanos) {
+        String id = query.traceToken();
+        Run run = runs.computeIfAbsent(id, key -> new Run(id, query.user(), askedNanos));
+        if (run.queryId != null && !run.queryId.equals(query.queryId())) {
+            if (!query.ended()) {
+                kill(
+                        query.queryId(),
+                        "Tollgate's lease " + id + " went to a later post of this statement. Run it again.");
+            }
+            return false;
+        }
+        boolean first = run.queryId == null;
+        run.queryId = query.queryId();
+        run.endListed = query.ended();
+        run.over &= query.ended();
+        tellHeir(run, null);
+        if (first && run.pass != null) {
+            run.pass.started();
+        } else if (first) {
+            // It was promised its whole lease when it was posted. It started, or was posted again, within the timeout.
+            Duration sure = LeaseIds.leaseOf(id).minus(query.age()).minus(startTimeout.multipliedBy(2));
+            run.surelyHeldUntilNanos = askedNanos + sure.toNanos();
+            takeOver(run);
+        }
+        if (!query.user().equals(run.user) && !query.ended() && run.doom == null) {
+            run.doom = "Tollgate admitted it for " + run.user + ", but Trino runs it as " + query.user()
+                    + ". Ask the platform team to set the router's user_mapping.";
+            enforce(run);
+        }
+        return true;
+    }
+
+    private void takeOver(Run run) {
+        run.resuming = true;
+        var unused = leases.resume(run.id).whenComplete((lease, fault) -> resumed(run, lease, fault));
+    }
+
+    private synchronized void resumed(Run run, RouterLeases.@Nullable Held lease, @Nullable Throwable fault) {
+        boolean wanted = run.equals(runs.get(run.id));
+        run.resuming = false;
         if (lease != null && wanted && site.equals(siteOf(lease.decision()))) {
             run.lease = lease;
+        } else if (lease != null) {
+            lease.abandon();
+            doom(run);
+        } else if (fault != null
+                && Faults.cause(fault) instanceof TollgateException refused
+                && NO_LEASE.contains(refused.status())) {
+            doom(run);
         } else {
-            if (lease != null) {
-                lease.abandon();
-            }
-            run.doomed = true;
+            run.resumeFailed = true;
         }
         if (wanted) {
-            enforce(id, run);
+            killIfDoomed(run);
         }
     }
 
-    private void enforce(String id, Run run) {
-        run.doomed |= run.lease != null && run.lease.remaining().compareTo(KILL_MARGIN) < 0;
-        if (run.doomed && !run.over && run.queryId != null) {
-            LOG.warn("Killing {} at {}: the lease of {} is not held", run.queryId, site, id);
-            coordinator.kill(run.queryId, "Tollgate's lease " + id + " has ended, or could not be renewed.");
-        }
-    }
-
-    private void missing(String id, Run run, boolean endedToo, long askedNanos) {
-        if (run.over) {
-            if (endedToo && askedNanos - run.overNanos >= EVENT_WAIT.toNanos()) {
-                complete(id);
+    private void enforce(Run run) {
+        killIfDoomed(run);
+        long nowNanos = nanos.getAsLong();
+        if (run.lease == null && run.doom == null && !run.resuming) {
+            takeOver(run);
+        } else if (run.lease != null && isPast(run.checkedNanos, CHECK_PERIOD, nowNanos)) {
+            run.checkedNanos = nowNanos;
+            if (run.lease.remaining().compareTo(CHECK_PERIOD.multipliedBy(3)) > 0) {
+                run.lease.check();
             }
-        } else if (run.queryId != null) {
+        }
+    }
+
+    private void killIfDoomed(Run run) {
+        Duration left = run.lease != null
+                ? run.lease.remaining()
+                : Duration.ofNanos(run.surelyHeldUntilNanos - nanos.getAsLong());
+        if ((run.lease != null || run.resumeFailed) && left.compareTo(KILL_MARGIN) < 0) {
+            doom(run);
+        }
+        if (run.doom != null && !run.endListed && run.queryId != null) {
+            kill(run.queryId, run.doom);
+        }
+    }
+
+    private static void doom(Run run) {
+        if (run.doom == null) {
+            run.doom = "Tollgate's lease " + run.id + " has ended, or could not be renewed.";
+        }
+    }
+
+    private void kill(String queryId, String why) {
+        LOG.warn("Killing {} at {}: {}", queryId, site, why);
+        coordinator.kill(queryId, why);
+    }
+
+    private void missing(Run run, boolean endedToo, long askedNanos) {
+        if (run.queryId == null) {
+            unstarted(run, endedToo, askedNanos);
+        } else if (!run.over) {
             run.over = true;
             run.overNanos = askedNanos;
-        } else {
-            unstarted(id, run, Duration.ofNanos(askedNanos - run.sinceNanos));
+        } else if (endedToo && isPast(run.overNanos, EVENT_WAIT, askedNanos)) {
+            if (run.endListed) {
+                complete(run.id);
+            } else {
+                unlessHidden(run, askedNanos, () -> {
+                    if (run.over) {
+                        complete(run.id);
+                    }
+                });
+            }
         }
     }
 
-    private void unstarted(String id, Run run, Duration age) {
-        boolean inTheWay = age.compareTo(StartGate.GRACE) > 0 && gate.crowded(site);
-        if (sight.proven()) {
-            if (inTheWay || run.overdue || age.compareTo(startTimeout) > 0) {
-                giveUp(id);
+    private void unstarted(Run run, boolean endedToo, long askedNanos) {
+        boolean hadGrace = isPast(run.sinceNanos, StartGate.GRACE, askedNanos);
+        if (run.heir != null) {
+            if (hadGrace && endedToo) {
+                run.sinceNanos = nanos.getAsLong();
+                run.failedUnmarked = false;
+                // Otherwise a flood of one statement would keep its place in the gate for good.
+                run.digest = null;
+                tellHeir(run, run.doom == null ? run.id : null);
             }
-        } else if (inTheWay && gate.hasQueue()) {
-            // It may be running unseen. Only a statement that starts can show otherwise, so one must get through.
-            run.overdue = true;
+        } else if ((hadGrace && (run.failedUnmarked || gate.crowded(site)))
+                || isPast(run.sinceNanos, startTimeout, askedNanos)) {
+            long postedNanos = run.sinceNanos;
+            unlessHidden(run, askedNanos, () -> {
+                if (run.queryId == null && run.heir == null && run.sinceNanos == postedNanos) {
+                    giveUp(run);
+                }
+            });
+        }
+    }
+
+    /** Absence from a list shows that a query is not running only if the cluster shows its user's queries. */
+    private void unlessHidden(Run run, long askedNanos, Runnable release) {
+        if (run.testing || askedNanos - run.testDueNanos < 0) {
+            return;
+        }
+        run.testing = true;
+        var unused = sight.shows(run.user, askedNanos)
+                .whenComplete((shown, fault) -> tested(run, fault == null && shown, release));
+    }
+
+    private synchronized void tested(Run run, boolean shown, Runnable release) {
+        run.testing = false;
+        if (shown && run.equals(runs.get(run.id))) {
+            release.run();
+        } else {
+            run.testDueNanos = nanos.getAsLong() + LONG_LIST_PERIOD.toNanos();
             run.leaveGate();
         }
     }
 
-    private void giveUp(String id) {
-        LOG.warn("Cancelling {}, which was never seen at {}", id, site);
-        forget(id);
-        leases.cancel(id);
-        givenUp.add(id);
-        if (givenUp.size() > MAX_GIVEN_UP) {
-            givenUp.remove(givenUp.iterator().next());
+    private void giveUp(Run run) {
+        LOG.warn("Cancelling {}, which was never seen at {}", run.id, site);
+        if (run.pass != null) {
+            run.pass.neverStarted();
         }
+        forget(run.id);
+        leases.cancel(run.id);
     }
 
     private void complete(String id) {
         forget(id);
         leases.complete(id, null);
+    }
+
+    private static boolean isPast(long sinceNanos, Duration time, long nowNanos) {
+        return nowNanos - sinceNanos >= time.toNanos();
     }
 }

@@ -3,17 +3,21 @@ package dev.tollgate.trino;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what statements hold before they start. The gateway asks before Trino checks credentials, so until then a
- * statement may be anybody's.
+ * statement may be anybody's. Senders whose statements do start go first, and then those that have posted least.
  */
 final class StartGate {
     /** Of each site, apart from the largest such statement there, since one of any size must be able to start. */
@@ -29,18 +33,38 @@ final class StartGate {
     private static final Duration DECISION = Duration.ofSeconds(2);
 
     private static final int MAX_WAITING = 1000;
+    private static final int MAX_PROVEN = 10_000;
+
+    /** Who a post says it is from, and the address that the gateway got it from. */
+    record Sender(String address, String user) {}
 
     /** One statement, from its arrival until it starts or is given up. */
     final class Pass {
         private final CompletableFuture<Pass> granted = new CompletableFuture<>();
-        private long sinceNanos = nanos.getAsLong();
+        private final long arrivedNanos = nanos.getAsLong();
+        private final Sender sender;
+        private final Duration patience;
+
+        /** How many posts of its sender, and of its address, were here when it came. */
+        private final long ownAhead;
+
+        private final long addressAhead;
+        private long sinceNanos = arrivedNanos;
         private double share;
 
         /** Null until it is admitted. It then counts at every site. */
         private @Nullable String site;
 
-        private Pass(double share) {
+        private Pass(double share, Sender sender, Duration patience) {
             this.share = share;
+            this.sender = sender;
+            this.patience = patience;
+            ownAhead = count(sender::equals);
+            addressAhead = count(other -> other.address.equals(sender.address));
+        }
+
+        Duration sinceArrival() {
+            return Duration.ofNanos(nanos.getAsLong() - arrivedNanos);
         }
 
         void admitted(String at, double held) {
@@ -48,6 +72,23 @@ final class StartGate {
                 site = at;
                 share = held;
                 out.add(this);
+            }
+        }
+
+        void started() {
+            synchronized (StartGate.this) {
+                neverStarted();
+                proven.add(sender);
+                if (proven.size() > MAX_PROVEN) {
+                    proven.remove(proven.iterator().next());
+                }
+            }
+        }
+
+        void neverStarted() {
+            synchronized (StartGate.this) {
+                leave();
+                proven.remove(sender);
             }
         }
 
@@ -67,20 +108,35 @@ final class StartGate {
     private final Set<Pass> out = new HashSet<>();
     private final List<Pass> waiting = new ArrayList<>();
 
+    /** Those whose last statement started, and so had credentials that Trino took. */
+    private final Set<Sender> proven = new LinkedHashSet<>();
+
+    private final Comparator<Pass> order = Comparator.<Pass, Boolean>comparing(pass -> !proven.contains(pass.sender))
+            .thenComparingLong(pass -> pass.ownAhead)
+            .thenComparingLong(pass -> pass.addressAhead);
+
     StartGate(Collection<String> sites, LongSupplier nanos) {
         this.sites = sites;
         this.nanos = nanos;
     }
 
-    /** {@code share} is the most of any site's cores that the statement could hold. */
-    synchronized CompletableFuture<Pass> enter(double share) {
-        Pass pass = new Pass(share);
-        if (tryLetIn(pass)) {
-            pass.granted.complete(pass);
-        } else if (waiting.size() < MAX_WAITING) {
+    /** {@code share} is the most of any site's cores that the statement could hold. It may wait for {@code maxWait}. */
+    CompletableFuture<Pass> enter(double share, Sender sender, Duration maxWait) {
+        Pass pass;
+        Pass evicted = null;
+        synchronized (this) {
+            pass = new Pass(share, sender, maxWait.compareTo(PATIENCE) > 0 ? maxWait : PATIENCE);
+            if ((waiting.isEmpty() || proven.contains(sender)) && tryLetIn(pass)) {
+                return CompletableFuture.completedFuture(pass);
+            }
             waiting.add(pass);
-        } else {
-            refuse(pass);
+            if (waiting.size() > MAX_WAITING) {
+                waiting.sort(order);
+                evicted = waiting.remove(MAX_WAITING);
+            }
+        }
+        if (evicted != null) {
+            refuse(evicted);
         }
         return pass.granted;
     }
@@ -91,8 +147,16 @@ final class StartGate {
         List<Pass> late = new ArrayList<>();
         synchronized (this) {
             out.removeIf(pass -> pass.site == null && pass.isOlderThan(DECISION));
-            waiting.removeIf(
-                    pass -> tryLetIn(pass) ? entering.add(pass) : pass.isOlderThan(PATIENCE) && late.add(pass));
+            List<Pass> line = waiting.stream().sorted(order).toList();
+            waiting.clear();
+            for (Pass pass : line) {
+                // Nobody who is unproven takes the room that one ahead is waiting for.
+                if ((waiting.isEmpty() || proven.contains(pass.sender)) && tryLetIn(pass)) {
+                    entering.add(pass);
+                } else {
+                    (pass.isOlderThan(pass.patience) ? late : waiting).add(pass);
+                }
+            }
         }
         late.forEach(StartGate::refuse);
         entering.forEach(pass -> pass.granted.complete(pass));
@@ -104,14 +168,14 @@ final class StartGate {
 
     /** Whether the statements at that site that have had their grace must make way. */
     synchronized boolean crowded(String site) {
-        return hasQueue() || sharesAt(site).getSum() > SHARE;
+        return hasQueue() || isOver(sharesAt(site));
     }
 
     private boolean tryLetIn(Pass pass) {
         for (String site : sites) {
             DoubleSummaryStatistics shares = sharesAt(site);
             shares.accept(pass.share);
-            if (shares.getSum() - shares.getMax() > SHARE) {
+            if (isOver(shares)) {
                 return false;
             }
         }
@@ -119,11 +183,21 @@ final class StartGate {
         return out.add(pass);
     }
 
+    private static boolean isOver(DoubleSummaryStatistics shares) {
+        return shares.getCount() > 1 && shares.getSum() - shares.getMax() > SHARE;
+    }
+
     private DoubleSummaryStatistics sharesAt(String site) {
         return out.stream()
                 .filter(pass -> pass.site == null || pass.site.equals(site))
                 .mapToDouble(pass -> pass.share)
                 .summaryStatistics();
+    }
+
+    private long count(Predicate<Sender> which) {
+        return Stream.concat(out.stream(), waiting.stream())
+                .filter(pass -> which.test(pass.sender))
+                .count();
     }
 
     private static void refuse(Pass pass) {

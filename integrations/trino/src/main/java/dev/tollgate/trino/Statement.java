@@ -1,11 +1,15 @@
 package dev.tollgate.trino;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tollgate.model.Query;
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the name of its class in Trino's parser, such as Query or ShowTables
  * @param prefixes the schemas that it names, such as {@code hive.sales}, or else its catalogs
+ * @param user the one that Trino is to run it as, or empty if the gateway found none
+ * @param preparedStatements the client's header, or empty
  * @param catalog the session's, or empty; so is {@code schema}
  */
 record Statement(
@@ -27,7 +33,8 @@ record Statement(
         List<String> tables,
         List<String> prefixes,
         String catalog,
-        String schema) {
+        String schema,
+        String preparedStatements) {
     private static final Set<String> SIGN_INS = Set.of("/ui/login", "/ui/preview/auth/login");
 
     /** Every post counts unless it is known not to, since many spellings of a path reach Trino's statements. */
@@ -36,7 +43,7 @@ record Statement(
                 && !SIGN_INS.contains(request.path("requestURI").asText());
     }
 
-    static Statement of(JsonNode request) {
+    static Statement of(JsonNode request, List<UserMapping> mapping, @Nullable String preparedStatements) {
         JsonNode parsed = request.path("trinoQueryProperties");
         if (!parsed.isObject()) {
             throw new RoutingRefusal(
@@ -59,14 +66,45 @@ record Statement(
         List<String> prefixes = new ArrayList<>();
         parsed.path(parsed.path("catalogSchemas").isEmpty() ? "catalogs" : "catalogSchemas")
                 .forEach(prefix -> prefixes.add(prefix.asText()));
+        String login = request.path("trinoRequestUser").path("user").asText("").strip();
         return new Statement(
-                request.path("trinoRequestUser").path("user").asText(Query.DEFAULT_TENANT),
+                login.isEmpty() ? login : UserMapping.apply(mapping, login),
                 parsed.path("body").asText(),
                 type,
                 tables,
                 prefixes,
                 parsed.path("defaultCatalog").asText(""),
-                parsed.path("defaultSchema").asText(""));
+                parsed.path("defaultSchema").asText(""),
+                Objects.requireNonNullElse(preparedStatements, ""));
+    }
+
+    Statement withSql(String other) {
+        return new Statement(user, other, "", List.of(), List.of(), catalog, schema, "");
+    }
+
+    /** The text of all its client's prepared statements of that name, in any case. Null if one is compressed. */
+    @Nullable
+    String prepared(String name) {
+        StringBuilder text = new StringBuilder();
+        for (String pair : preparedStatements.split(",", -1)) {
+            String[] parts = pair.strip().split("=", 2);
+            if (parts.length == 2 && decoded(parts[0]).equalsIgnoreCase(name)) {
+                if (parts[1].strip().startsWith("$zstd:")) {
+                    return null;
+                }
+                text.append(decoded(parts[1])).append('\n');
+            }
+        }
+        return text.toString();
+    }
+
+    /** The same for two posts only if one may use the other's lease. */
+    String digest() {
+        return digestOf(String.join("\0", user, catalog, schema, sql));
+    }
+
+    static String digestOf(String text) {
+        return HexFormat.of().formatHex(sha256().digest(text.getBytes(StandardCharsets.UTF_8)));
     }
 
     /** {@code transactionId} is the client's header, which says NONE outside a transaction. */
@@ -84,7 +122,7 @@ record Statement(
                 .results()
                 .map(MatchResult::group)
                 .filter(token -> !token.startsWith("--") && !token.startsWith("/*") && !token.equals(","))
-                .filter(token -> !token.startsWith("'") && !Character.isDigit(token.charAt(0)))
+                .filter(token -> !token.startsWith("'") && !token.matches("\\.?\\d.*"))
                 .collect(Collectors.joining(" "));
         return UUID.nameUUIDFromBytes((new TreeSet<>(tables) + words).getBytes(StandardCharsets.UTF_8))
                 .toString();
@@ -93,6 +131,28 @@ record Statement(
     /** Types that are not listed may work on data, so a new one is charged for its tables. */
     boolean touchesOnlyMetadata() {
         return type.matches(
-                "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView|CreateSchema");
+                "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView|CreateSchema|Grant|Deny|Revoke");
+    }
+
+    /** Whether it can show or copy the rows or statistics of a view's tables. A broken view can still be dropped. */
+    boolean seesThroughViews() {
+        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView");
+    }
+
+    /** Whether what it writes to can be a view that is there already. */
+    boolean readsItsTarget() {
+        return type.startsWith("Refresh");
+    }
+
+    private static String decoded(String text) {
+        return URLDecoder.decode(text.strip(), StandardCharsets.UTF_8);
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what a statement asks of Tollgate. */
@@ -19,10 +18,12 @@ record StatementDemand(RouterConfig config, Catalog catalog, Learner learner) {
     /** {@code readShare} is how much of its tables it reads. */
     private record Size(double cores, double durationS, double readShare) {}
 
-    /** {@code sites} are those whose clusters can take it. */
-    Query query(String id, Statement statement, List<String> sites) {
-        SortedMap<String, Double> tables = statement.touchesOnlyMetadata() ? new TreeMap<>() : tables(statement);
-        List<String> able = tables.isEmpty() ? servingMetadata(statement, sites) : sites;
+    /** {@code able} are the sites whose clusters can take it. */
+    Query query(String id, Statement statement, StatementNames names, List<String> able) {
+        SortedMap<String, Double> tables = new TreeMap<>();
+        if (!statement.touchesOnlyMetadata()) {
+            names.tables().forEach(table -> tables.put(table, catalog.gb(table)));
+        }
         double gb = tables.values().stream().mapToDouble(Double::doubleValue).sum();
         Size size = size(gb, learner.expect(id, statement, gb));
         return new Query(
@@ -53,47 +54,6 @@ record StatementDemand(RouterConfig config, Catalog catalog, Learner learner) {
 
     private double withinLimits(double cores) {
         return Math.min(config.maxCores(), Math.max(config.minCores(), cores));
-    }
-
-    /** A cluster outside a table's {@code allowed_sites} may not know it, and must not read even its statistics. */
-    private List<String> servingMetadata(Statement statement, List<String> sites) {
-        List<String> named = Stream.concat(
-                        statement.tables().stream().filter(table -> !Catalog.isMetadata(table)),
-                        statement.prefixes().stream()
-                                .map(prefix -> prefix.replace(".information_schema", "") + ".*")
-                                .filter(prefix -> !Catalog.isMetadata(prefix)
-                                        && statement.tables().stream().allMatch(Catalog::isMetadata)))
-                .toList();
-        List<String> able = new ArrayList<>(sites);
-        for (String name : named) {
-            catalog.entries(name).forEach(shard -> able.removeIf(site -> !shard.allows(site)));
-        }
-        if (able.isEmpty()) {
-            throw new RoutingRefusal("Of the clusters at " + sites + ", none is in the allowed_sites of "
-                    + String.join(" and ", named) + ".");
-        }
-        return able;
-    }
-
-    private SortedMap<String, Double> tables(Statement statement) {
-        OmittedTables omitted = new OmittedTables(statement);
-        SortedMap<String, Double> tables = new TreeMap<>();
-        Stream.of(
-                        statement.tables().stream(),
-                        omitted.certain.stream(),
-                        omitted.possible.stream().filter(catalog::covers))
-                .flatMap(names -> names)
-                .filter(table -> !Catalog.isMetadata(table))
-                .forEach(table -> tables.put(Catalog.normal(table), gb(table)));
-        return tables;
-    }
-
-    private double gb(String table) {
-        if (!catalog.covers(table)) {
-            throw new RoutingRefusal("Tollgate's catalog does not say where " + table
-                    + " is kept. Check the name, or ask the platform team to add it.");
-        }
-        return catalog.gb(table);
     }
 
     private List<Input> inputs(SortedMap<String, Double> tables, double gb, Size size) {

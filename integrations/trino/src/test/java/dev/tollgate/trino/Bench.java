@@ -1,5 +1,7 @@
 package dev.tollgate.trino;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Documents;
@@ -11,10 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A router with fakes on both sides, and a clock that the test moves. */
 final class Bench {
@@ -30,24 +34,33 @@ final class Bench {
               - {name: hive.sales.orders, sites: [fra], gb: 30}
               - {name: hive.sales.pay, sites: [fra], gb: 10, allowed_sites: [fra]}
               - {name: hive.us.*, sites: [iad], gb: 5, allowed_sites: [iad]}
+              - {name: hive.scratch.*, sites: [fra], gb: 1}
               - {name: hive.web.*, sites: [iad], gb: 1000}
             """, Catalog.class);
 
+    private static final AtomicInteger STATEMENTS = new AtomicInteger();
+
     static final class FakeCoordinator implements Coordinator {
-        final Map<String, Listed> queries = new HashMap<>(Map.of("old", new Listed("old", "bob", "", true)));
+        final Map<String, Listed> queries = new LinkedHashMap<>();
         final Set<String> hiddenUsers = new HashSet<>();
         final Set<String> inUnknownState = new HashSet<>();
+        final Map<String, Set<String>> views = new HashMap<>();
+        CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
         final List<String> killed = new ArrayList<>();
 
         /** Answers wait for it. */
         CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
 
         void run(String queryId, String token) {
-            queries.put(queryId, new Listed(queryId, "ann", token, false));
+            list(queryId, "ann", token, "RUNNING", 0, "");
+        }
+
+        void list(String queryId, String user, String token, String state, int ageS, String sql) {
+            queries.put(queryId, new Listed(queryId, user, token, state, Duration.ofSeconds(ageS), sql));
         }
 
         void end(String queryId) {
-            queries.put(queryId, new Listed(queryId, "ann", queries.get(queryId).traceToken(), true));
+            list(queryId, "ann", queries.get(queryId).traceToken(), "FINISHED", 0, "");
         }
 
         @Override
@@ -63,11 +76,31 @@ final class Bench {
         public void kill(String queryId, String why) {
             killed.add(queryId);
         }
+
+        @Override
+        public CompletableFuture<Boolean> shows(String user) {
+            return answer.thenApply(go -> !hiddenUsers.contains(user));
+        }
+
+        @Override
+        public CompletableFuture<Set<String>> tablesBehind(String name) {
+            Set<String> behind = views.getOrDefault(name, Set.of());
+            return behind == null
+                    ? CompletableFuture.failedFuture(new RoutingRefusal("Access Denied"))
+                    : CompletableFuture.completedFuture(behind);
+        }
+
+        @Override
+        public CompletableFuture<?> runTrivialQuery() {
+            return worker;
+        }
     }
 
     final FakeLeases leases = new FakeLeases();
     final FakeCoordinator fra = new FakeCoordinator();
     final FakeCoordinator iad = new FakeCoordinator();
+    final Set<String> switchedOff = new HashSet<>();
+    CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
     Router router;
     private Map<String, SiteWatch> watches;
     private StartGate gate;
@@ -81,12 +114,12 @@ final class Bench {
         return Documents.parse(yaml.getBytes(StandardCharsets.UTF_8), type);
     }
 
-    /** What the gateway posts for a statement in the schema hive.sales. */
+    /** What the gateway posts for a statement in the schema hive.sales. Empty SQL stands for some that is new. */
     static ObjectNode request(String type, String sql, String... tables) {
         ObjectNode request = MAPPER.createObjectNode().put("method", "POST").put("requestURI", "/v1/statement");
         request.putObject("trinoRequestUser").put("user", "ann");
         request.putObject("trinoQueryProperties")
-                .put("body", sql)
+                .put("body", sql.isEmpty() ? "SELECT " + STATEMENTS.incrementAndGet() : sql)
                 .put("queryType", type)
                 .put("defaultCatalog", "hive")
                 .put("defaultSchema", "sales")
@@ -103,7 +136,13 @@ final class Bench {
         gate = new StartGate(List.of("fra", "iad"), () -> nanos);
         watches = Map.of("fra", watch("fra", fra), "iad", watch("iad", iad));
         router = new Router(
-                parse(CONFIG + moreConfig, RouterConfig.class), () -> CATALOG, leases, new Sizes(null), gate, watches);
+                parse(CONFIG + moreConfig, RouterConfig.class),
+                () -> CATALOG,
+                leases,
+                new Sizes(null),
+                gate,
+                watches,
+                site -> !switchedOff.contains(site));
         pass(1);
     }
 
@@ -116,11 +155,12 @@ final class Bench {
     }
 
     Router.Route route(ObjectNode request) {
-        return post(request, Map.of()).join();
+        CompletableFuture<Router.Route> route = post(request, Map.of());
+        return requireNonNull(route.getNow(null), "The post waits.");
     }
 
     CompletableFuture<Router.Route> post(ObjectNode request, Map<String, String> headers) {
-        return router.route(request, headers::get);
+        return router.route(request, headers::get, hungUp);
     }
 
     /** Has a query admitted at fra, and returns its ID. */

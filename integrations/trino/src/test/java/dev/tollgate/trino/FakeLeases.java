@@ -24,6 +24,13 @@ final class FakeLeases implements RouterLeases {
     final Map<String, Lease.State> states = new HashMap<>();
     final Map<String, Actual> actuals = new HashMap<>();
     final Set<String> renewed = new HashSet<>();
+    final Set<String> checked = new HashSet<>();
+    Map<String, Double> longestLeasesS = Map.of();
+    List<String> down = List.of();
+
+    /** Decisions wait for it. */
+    CompletableFuture<Boolean> room = CompletableFuture.completedFuture(true);
+
     Duration promise = Duration.ofSeconds(60);
     long siteCores = 10_000;
     boolean full;
@@ -51,6 +58,16 @@ final class FakeLeases implements RouterLeases {
         }
 
         @Override
+        public List<String> down() {
+            return down;
+        }
+
+        @Override
+        public void check() {
+            checked.add(id);
+        }
+
+        @Override
         public void abandon() {
             renewed.remove(id);
         }
@@ -59,7 +76,7 @@ final class FakeLeases implements RouterLeases {
     @Override
     public CompletableFuture<Capacities> capacities() {
         return CompletableFuture.completedFuture(
-                new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000)));
+                new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000), longestLeasesS));
     }
 
     double heldCores() {
@@ -83,7 +100,7 @@ final class FakeLeases implements RouterLeases {
             decisions.put(id, new Decision.Admission(id, placement, 0, 1));
             states.put(id, Lease.State.HELD);
         }
-        return resume(id);
+        return room.thenCompose(free -> resume(id));
     }
 
     @Override

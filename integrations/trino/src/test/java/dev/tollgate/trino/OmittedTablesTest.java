@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.TreeSet;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -24,11 +25,16 @@ class OmittedTablesTest {
             UPDATE t SET a = 1                                                       | c.s.t |
             EXPLAIN ANALYZE UPDATE x . "Y""z" SET a = 1                              | c.x.y"z |
             ALTER TABLE a.b.t EXECUTE optimize                                       | a.b.t |
-            MERGE INTO t USING u ON true WHEN MATCHED THEN UPDATE SET a = 1          |       |
+            MERGE INTO t USING u ON true WHEN MATCHED THEN UPDATE SET a = 1          | c.s.t |
+            SELECT 1 FROM (WITH t AS (SELECT 1) TABLE t) WINDOW w AS (), t AS () UNION TABLE t | c.s.t | c.s.t
+            SELECT (WITH t AS (SELECT 1) TABLE t), 1.0from t                         | c.s.t |
+            WITH FUNCTION f() RETURNS int LANGUAGE PYTHON AS $$ ' $$ WITH t AS (TABLE t) TABLE t | c.s.t |
+            CREATE TABLE n (a int, LIKE x.t INCLUDING PROPERTIES)                    | c.s.n c.x.t |
+            ALTER TABLE IF EXISTS a.b.t RENAME TO u                                  | a.b.t a.b.u |
             """)
     void findsWhatTheGatewayLeavesOut(String sql, String certain, String possible) {
         OmittedTables omitted = omittedFrom(sql);
-        assertThat(String.join(" ", omitted.certain)).isEqualTo(certain == null ? "" : certain);
+        assertThat(String.join(" ", new TreeSet<>(omitted.certain))).isEqualTo(certain == null ? "" : certain);
         assertThat(String.join(" ", omitted.possible)).isEqualTo(possible == null ? "" : possible);
     }
 
@@ -47,6 +53,6 @@ class OmittedTablesTest {
     }
 
     private static OmittedTables omittedFrom(String sql) {
-        return new OmittedTables(new Statement("ann", sql, "Query", List.of(), List.of(), "c", "s"));
+        return new OmittedTables(new Statement("ann", sql, "Query", List.of(), List.of(), "c", "s", ""));
     }
 }

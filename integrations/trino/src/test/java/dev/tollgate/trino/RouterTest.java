@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
@@ -14,11 +15,15 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +72,59 @@ class RouterTest {
         bench.restart("site: fra");
         bench.route(request("Query", "SELECT 1"));
         assertThat(bench.leases.asked.get(0).id()).endsWith("@fra:3");
+    }
+
+    @Test
+    void withNoSiteOfItsOwnTheRouterStillAsksForAHome() {
+        bench.leases.cellSuffix = ":3";
+        bench.route(request("Query", "", "hive.web.clicks"));
+        assertThat(bench.leases.asked.get(0).id()).endsWith("@iad:3");
+    }
+
+    @Test
+    void aClusterThatIsSwitchedOffInTheGatewayGetsNothing() {
+        bench.switchedOff.add("fra");
+        assertThat(bench.route(request("Query", "", "hive.sales.orders")).routingGroup())
+                .endsWith("iad");
+    }
+
+    @Test
+    void trinoIsHeldToTheTenantThatWasAdmitted() {
+        bench.restart("user_mapping: [{pattern: '(.*)@example.com', case: lower}]");
+        ObjectNode post = request("Query", "SELECT 1");
+        post.withObject("/trinoRequestUser").put("user", "Ann@example.com");
+        assertThat(bench.route(post).externalHeaders())
+                .containsEntry("X-Trino-User", "ann")
+                .containsEntry("X-Trino-Original-User", "ann");
+        assertThat(bench.leases.asked.get(0).tenant()).isEqualTo("ann");
+    }
+
+    @Test
+    void aLeaseIsNoLongerThanItsTenantMayHave() {
+        bench.leases.longestLeasesS = Map.of("*", 600.0);
+        bench.route(request("Query", "SELECT 1"));
+        assertThat(bench.leases.asked.get(0).leaseS()).isEqualTo(600);
+        assertThat(LeaseIds.leaseOf(bench.leases.asked.get(0).id())).hasSeconds(600);
+    }
+
+    @Test
+    void aPostWithNoUserIsNotChargedAndCannotRun() {
+        ObjectNode post = request("Query", "", "hive.sales.orders");
+        post.withObject("/trinoRequestUser").putNull("user");
+        assertThat(bench.route(post).externalHeaders()).containsOnlyKeys("X-Trino-Session");
+        assertThat(bench.leases.asked).isEmpty();
+    }
+
+    @Test
+    void theExampleEndsEveryQueryWithinItsLease() throws IOException {
+        Path example = Path.of("../../examples/trino");
+        RouterConfig config = Documents.read(example.resolve("router.yaml"), RouterConfig.class);
+        Matcher limit = Pattern.compile("(?m)^query.max-run-time=(\\d+)h$")
+                .matcher(Files.readString(example.resolve("coordinator/config.properties")));
+        assertThat(limit.find()).isTrue();
+        for (RouterConfig each : List.of(config, Bench.parse(Bench.CONFIG, RouterConfig.class))) {
+            assertThat(each.leaseS()).isGreaterThan(Integer.parseInt(limit.group(1)) * 3600 + 2 * each.startTimeoutS());
+        }
     }
 
     @Test
@@ -219,6 +277,7 @@ class RouterTest {
         "'security: {authority: a, certificate: c, key: k}', '', security",
         "'site: iad', 'site: fra', clusters",
         "'\"http://iad\"', '\"http://iad\", password_file: p', unencrypted",
+        "'catalog: catalog.yaml', 'user_mapping: [{pattern: x}]\ncatalog: c', group",
         "'catalog: catalog.yaml', 'lease_s: 5\ncatalog: c', lease_s"
     })
     void aFaultyConfigurationNamesItsFault(String good, String bad, String named) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.model.Actual;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteWatchTest {
     enum Step {
@@ -37,7 +41,7 @@ class SiteWatchTest {
         String id = running("q1");
         bench.fra.end("q1");
         bench.pass(1);
-        bench.router.event(completion(id));
+        bench.router.event(completion(id, "q1"));
         assertThat(bench.leases.actuals).containsEntry(id, new Actual(2.0, 1.5));
         assertThat(bench.leases.renewed).isEmpty();
     }
@@ -45,7 +49,7 @@ class SiteWatchTest {
     @Test
     void theEventOfAStartReleasesNothing() {
         String id = running("q1");
-        bench.router.event(completion(id).without("endTime"));
+        bench.router.event(completion(id, "q1").without("endTime"));
         assertThat(bench.leases.states).containsEntry(id, HELD);
     }
 
@@ -61,7 +65,7 @@ class SiteWatchTest {
     @Test
     void aQueryThatNeverStartsIsCancelledAndKilledIfItStartsAfterAll() {
         String id = bench.admit();
-        bench.pass(30);
+        bench.pass(29);
         assertThat(bench.leases.states).containsEntry(id, HELD);
         bench.pass(1);
         assertThat(bench.leases.states).containsEntry(id, CANCELLED);
@@ -71,7 +75,7 @@ class SiteWatchTest {
     }
 
     @Test
-    void aFloodThatNeverStartsHoldsATenthBesideOneStatementAndSoonOnlyATenth() {
+    void aFloodThatNeverStartsHoldsATenthBesideOneStatementAndInTheEndNothing() {
         bench.leases.siteCores = 100;
         List<CompletableFuture<Router.Route>> flood = new ArrayList<>();
         for (int second = 0; second < 20; second++) {
@@ -84,20 +88,20 @@ class SiteWatchTest {
         }
         bench.pass(16);
         assertThat(flood).allMatch(CompletableFuture::isDone);
-        assertThat(bench.leases.heldCores()).isLessThanOrEqualTo(10);
+        assertThat(bench.leases.heldCores()).isLessThanOrEqualTo(64 + 10);
+        bench.pass(30);
+        assertThat(bench.leases.heldCores()).isZero();
         assertThat(route().errors()).isEmpty();
     }
 
     @Test
     void postsThatNeverStartDoNotLockANewClusterOut() {
         bench.leases.siteCores = 100;
-        bench.fra.queries.clear();
-        bench.restart();
-        List<String> stale = List.of(bench.admit(), bench.admit());
+        bench.admit();
+        bench.admit();
         CompletableFuture<Router.Route> next = bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of());
         bench.pass(5);
         assertThat(next).isDone();
-        assertThat(bench.leases.renewed).as("they may be running unseen").containsAll(stale);
         String id = next.join().externalHeaders().get(Router.TRACE_TOKEN);
         bench.fra.run("q1", id);
         bench.pass(2);
@@ -154,7 +158,7 @@ class SiteWatchTest {
         bench.fra.answer = new CompletableFuture<>();
         bench.pass(1);
         bench.fra.end("q1");
-        bench.router.event(completion(id));
+        bench.router.event(completion(id, "q1"));
         bench.fra.answer.complete(true);
         bench.pass(3);
         assertThat(bench.fra.killed).isEmpty();
@@ -174,7 +178,8 @@ class SiteWatchTest {
     }
 
     @Test
-    void aNewRouterKillsWhatItCannotTakeOver() {
+    void aNewRouterKillsWhatItCannotTakeOverAndMayHaveNoLease() {
+        bench.restart("lease_s: 60");
         running("q1");
         bench.leases.fault = new IllegalStateException("down");
         bench.restart();
@@ -189,53 +194,205 @@ class SiteWatchTest {
     }
 
     @Test
-    void aClusterThatHidesEveryoneKeepsItsLeasesAndGetsNothingMoreUntilItShowsThem() {
-        bench.fra.hiddenUsers.addAll(List.of("ann", "bob"));
-        bench.iad.answer = CompletableFuture.failedFuture(new IOException("down"));
-        bench.restart();
-        String longer = running("q1");
-        String shorter = running("q2");
-        bench.pass(100);
-        assertThat(bench.leases.renewed).containsExactlyInAnyOrder(longer, shorter);
-
-        bench.fra.end("q2");
-        bench.router.event(completion(shorter));
-        bench.pass(100);
-        assertThat(bench.leases.renewed).containsExactly(longer);
-        assertThat(route().errors()).singleElement().asString().contains("fra hides queries", "'tollgate'");
-
-        bench.fra.hiddenUsers.clear();
-        bench.pass(1);
-        assertThat(route().routingGroup()).endsWith("fra");
+    void aNewRouterKeepsTryingWhileAQuerySurelyHasItsLease() {
+        bench.restart("lease_s: 600");
+        String young = running("young");
+        bench.fra.list("old", "ann", running("old"), "RUNNING", 500, "");
+        bench.leases.fault = new IllegalStateException("down");
+        bench.restart("lease_s: 6000");
+        bench.pass(30);
+        assertThat(bench.fra.killed).isEmpty();
+        bench.pass(10);
+        bench.leases.fault = null;
+        bench.pass(600);
+        assertThat(bench.fra.killed).containsOnly("old");
+        assertThat(bench.leases.renewed).containsExactly(young);
     }
 
     @Test
-    void aClusterThatHidesOneUserIsFoundOutByTheEndOfAQueryThatWasGivenUp() {
+    void noStatementGoesToAClusterThatHidesItsUser() {
         bench.fra.hiddenUsers.add("ann");
-        bench.iad.answer = CompletableFuture.failedFuture(new IOException("down"));
-        String id = running("q1");
-        bench.pass(100);
-        bench.fra.end("q1");
-        bench.router.event(completion(id));
-        bench.pass(6);
-        assertThat(route().errors()).singleElement().asString().contains("fra hides queries");
+        assertThat(route().routingGroup()).endsWith("iad");
+        assertThat(bench.route(Bench.request("Query", "", "hive.sales.pay")).errors())
+                .singleElement()
+                .asString()
+                .contains("fra: it hides queries of ann", "'tollgate'");
+        bench.fra.hiddenUsers.clear();
+        bench.pass(11);
+        assertThat(route().routingGroup()).endsWith("fra");
     }
 
     @Test
-    void neitherAShortQueryNorARestartedCoordinatorLooksLikeHiding() {
-        String brief = bench.admit();
-        bench.fra.run("q1", brief);
-        bench.fra.end("q1");
-        bench.router.event(completion(brief));
-        bench.pass(10);
+    void queriesThatBecomeHiddenKeepTheirLeasesUntilTheyEnd() {
+        String seen = running("q1");
+        String unseen = bench.admit();
+        bench.fra.hiddenUsers.add("ann");
+        bench.fra.run("q2", unseen);
+        bench.pass(100);
+        assertThat(bench.leases.renewed).containsExactlyInAnyOrder(seen, unseen);
+        bench.router.event(completion(unseen, "q2"));
+        assertThat(bench.leases.states).containsEntry(unseen, COMPLETED);
+    }
 
-        bench.router.event(completion(bench.admit()));
+    @Test
+    void theQueriesOfARestartedCoordinatorAreReleased() {
+        String id = running("q1");
         bench.fra.queries.clear();
-        bench.fra.answer = CompletableFuture.failedFuture(new IOException("restarting"));
-        bench.pass(2);
-        bench.fra.answer = CompletableFuture.completedFuture(true);
-        bench.pass(10);
+        bench.pass(3);
+        assertThat(bench.leases.states).containsEntry(id, COMPLETED);
         assertThat(route().routingGroup()).endsWith("fra");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStatementThatNeverStartedAtADeadCoordinatorIsCancelled(boolean refusesConnections) {
+        String started = running("q1");
+        String unseen = bench.admit();
+        bench.fra.answer = CompletableFuture.failedFuture(
+                refusesConnections ? new Coordinator.NotRunning("refused") : new IOException("timed out"));
+        bench.leases.down = refusesConnections ? List.of() : List.of("fra");
+        bench.pass(31);
+        assertThat(bench.leases.states).containsEntry(unseen, CANCELLED).containsEntry(started, HELD);
+    }
+
+    @Test
+    void aLoneLargeStatementMayTakeItsTimeToStart() {
+        bench.leases.siteCores = 10;
+        String id = bench.admit();
+        bench.pass(25);
+        assertThat(bench.leases.states).containsEntry(id, HELD);
+    }
+
+    @Test
+    void aBurstWaitsAtTheGateForAsLongAsItMayWaitForRoom() {
+        bench.restart("max_wait_s: 90");
+        bench.leases.siteCores = 10;
+        bench.leases.room = new CompletableFuture<>();
+        List<CompletableFuture<Router.Route>> burst = Stream.generate(
+                        () -> bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of()))
+                .limit(16)
+                .toList();
+        bench.pass(60);
+        bench.leases.room.complete(true);
+        assertThat(burst).allMatch(post -> post.getNow(null).errors().isEmpty());
+        assertThat(bench.leases.asked.get(15).maxWaitS()).isBetween(30.0, 60.0);
+    }
+
+    @Test
+    void aStatementIsWithdrawnIfTheGatewayStopsWaiting() {
+        bench.leases.room = new CompletableFuture<>();
+        var unused = bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of());
+        bench.hungUp.complete(true);
+        assertThat(bench.leases.states.values()).containsExactly(CANCELLED);
+    }
+
+    @Test
+    void aPostThatIsRepeatedAfterAChallengeIsAdmittedOnceAndRunsOnce() {
+        String id = tokenOf(bench.route(again()));
+        CompletableFuture<Router.Route> repeated = bench.post(again(), Map.of());
+        bench.pass(4);
+        assertThat(tokenOf(repeated.getNow(null))).isEqualTo(id);
+        assertThat(bench.leases.asked).hasSize(1);
+
+        bench.fra.run("q1", id);
+        bench.pass(1);
+        bench.fra.run("late", id);
+        bench.pass(1);
+        bench.fra.end("late");
+        bench.router.event(completion(id, "late"));
+        bench.pass(40);
+        assertThat(bench.fra.killed).containsExactly("late");
+        assertThat(bench.leases.renewed).containsExactly(id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RUNNING", "FINISHED"})
+    void likePostsThatBothStartHaveALeaseEach(String stateOfTheFirst) {
+        String id = tokenOf(bench.route(again()));
+        CompletableFuture<Router.Route> second = bench.post(again(), Map.of());
+        bench.fra.list("q1", "ann", id, stateOfTheFirst, 0, "");
+        bench.pass(4);
+        assertThat(tokenOf(second.getNow(null))).isNotNull().isNotEqualTo(id);
+    }
+
+    @Test
+    void aStatementThatFailsWithoutItsTokenIsSoonReleased() {
+        String other = bench.admit();
+        String id = tokenOf(bench.route(again()));
+        bench.fra.list("q1", "ann", "", "FAILED", 0, "TABLE orders");
+        bench.pass(7);
+        assertThat(bench.leases.states).containsEntry(id, CANCELLED).containsEntry(other, HELD);
+    }
+
+    @Test
+    void aQueryThatRunsAsAnotherUserIsKilled() {
+        bench.fra.list("q1", "bob", bench.admit(), "RUNNING", 0, "");
+        bench.pass(1);
+        assertThat(bench.fra.killed).containsOnly("q1");
+    }
+
+    @Test
+    void aLongLeaseIsCheckedForItsCancellation() {
+        bench.leases.promise = Duration.ofHours(4);
+        String id = running("q1");
+        bench.pass(20);
+        assertThat(bench.leases.checked).containsExactly(id);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"elsewhere, ann", "here, eve", "elsewhere, new", "here, repeating"})
+    void aSteadyFloodDoesNotCrowdOutANewUser(String floodsAddress, String floodsUser) {
+        assertRealPostsGetThrough(floodsAddress, floodsUser);
+    }
+
+    @Test
+    @KnownBug("J12")
+    void aFloodFromTheSameAddressUnderEverNewNamesDoesNotCrowdOutANewUser() {
+        assertRealPostsGetThrough("here", "new");
+    }
+
+    private void assertRealPostsGetThrough(String floodsAddress, String floodsUser) {
+        bench.leases.siteCores = 100;
+        List<CompletableFuture<Router.Route>> real = new ArrayList<>();
+        for (int second = 0; second < 60; second++) {
+            for (int i = 0; i < 150; i++) {
+                ObjectNode post = Bench.request(
+                                "Query", floodsUser.equals("repeating") ? "TABLE orders" : "", "hive.sales.orders")
+                        .put("remoteAddr", floodsAddress);
+                post.withObject("/trinoRequestUser")
+                        .put("user", floodsUser.equals("new") ? second + "-" + i : floodsUser);
+                var unused = bench.post(post, Map.of());
+            }
+            if (second % 10 == 9 && second < 50) {
+                real.add(bench.post(
+                        Bench.request("Query", "", "hive.sales.orders").put("remoteAddr", "here"), Map.of()));
+                var unused =
+                        real.get(real.size() - 1).thenAccept(route -> bench.fra.run(tokenOf(route), tokenOf(route)));
+            }
+            bench.pass(1);
+        }
+        assertThat(real).hasSize(5).allMatch(post -> post.getNow(null).errors().isEmpty());
+    }
+
+    @Test
+    void aClusterWithNoWorkersIsAvoidedUnlessNoOtherMayRunTheStatement() {
+        bench.fra.worker = new CompletableFuture<>();
+        bench.pass(6);
+        bench.fra.list("own", "tollgate", "", "WAITING_FOR_RESOURCES", 4, "SELECT 1");
+        bench.pass(1);
+        assertThat(route().routingGroup()).endsWith("iad");
+        assertThat(bench.route(Bench.request("Query", "", "hive.sales.pay")).routingGroup())
+                .endsWith("fra");
+        bench.fra.worker.complete(true);
+        assertThat(route().routingGroup()).endsWith("fra");
+    }
+
+    private static ObjectNode again() {
+        return Bench.request("Query", "TABLE orders", "hive.sales.orders");
+    }
+
+    private static String tokenOf(Router.Route route) {
+        return route.externalHeaders().get(Router.TRACE_TOKEN);
     }
 
     @Property(seed = "7", tries = 300)
@@ -267,7 +424,7 @@ class SiteWatchTest {
                     run.fra.end(id);
                     running.remove(id);
                     if (step == Step.END_WITH_EVENT) {
-                        run.router.event(completion(id));
+                        run.router.event(completion(id, id));
                     }
                 });
             case LOSE_LEASE -> running.stream().findFirst().ifPresent(run.leases::cancel);
@@ -287,9 +444,10 @@ class SiteWatchTest {
         return id;
     }
 
-    private static ObjectNode completion(String id) {
+    private static ObjectNode completion(String id, String queryId) {
         ObjectNode event = Bench.MAPPER.createObjectNode().put("endTime", "2026-01-01T00:00:00Z");
         event.putObject("context").put("traceToken", id).put("user", "ann");
+        event.putObject("metadata").put("queryId", queryId);
         event.putObject("statistics").put("cpuTime", "PT1.5S").put("physicalInputBytes", 2_000_000_000L);
         return event;
     }

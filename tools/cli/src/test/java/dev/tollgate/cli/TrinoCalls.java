@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** Trino's client protocol a step at a time, so that a test can stop halfway. */
 record TrinoCalls(TrinoRig rig) {
+    /** The source of statements that a test sends past the gateway. */
+    private static final String SET_UP = "set-up";
+
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -61,11 +64,26 @@ record TrinoCalls(TrinoRig rig) {
                 .orElseThrow();
     }
 
+    /** Runs a statement at each cluster, past the gateway. */
+    void setUp(String sql, String... headers) throws IOException, InterruptedException {
+        String[] all = Stream.concat(Stream.of("X-Trino-Source", SET_UP), Stream.of(headers))
+                .toArray(String[]::new);
+        for (String site : List.of("fra", "iad")) {
+            JsonNode page = untilEnd(json(send("POST", rig.trino(site).resolve("/v1/statement"), sql, all)));
+            assertThat(page.has("error")).as(page.toString()).isFalse();
+        }
+    }
+
+    /** The analysts' queries. */
     List<Seen> all() throws IOException, InterruptedException {
         List<Seen> all = new ArrayList<>();
         for (String site : List.of("fra", "iad")) {
             for (JsonNode query :
                     json(send("GET", rig.trino(site).resolve("/v1/query"), "", "X-Trino-User", "tollgate"))) {
+                if (query.at("/session/source").asText().equals("tollgate-router")
+                        || query.at("/session/source").asText().equals(SET_UP)) {
+                    continue;
+                }
                 all.add(new Seen(
                         site,
                         query.get("queryId").asText(),

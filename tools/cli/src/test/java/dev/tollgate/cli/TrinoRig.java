@@ -73,14 +73,15 @@ final class TrinoRig implements AutoCloseable {
         String secureFra = "https://localhost:" + ports.get("8443");
         Files.writeString(
                 folder.resolve("catalog.yaml"),
-                example("catalog.yaml") + "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n");
+                example("catalog.yaml") + "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n"
+                        + "  - {name: memory.default.*, sites: [fra], gb: 0.01}\n");
         Files.writeString(
                 folder.resolve("router.yaml"),
                 example("router.yaml")
                         .replace(
                                 trino("fra") + "\"",
                                 secureFra + "\", password_file: password, authority: tls/authority.pem")
-                        .replace("lease_s: 60", "lease_s: " + LEASE_S)
+                        .replace("lease_s: 15300", "lease_s: " + LEASE_S)
                         .replace("start_timeout_s: 75", "start_timeout_s: " + START_TIMEOUT_S));
         startRouter();
     }
@@ -152,7 +153,7 @@ final class TrinoRig implements AutoCloseable {
         Path home = folder.resolve(site);
         Files.createDirectories(home.resolve("etc/catalog"));
         Files.createSymbolicLink(home.resolve("tls"), folder.resolve("tls"));
-        for (String plugin : List.of("tpch", "http-event-listener", "password-authenticators")) {
+        for (String plugin : List.of("tpch", "memory", "http-event-listener", "password-authenticators")) {
             Path plugins = Files.createDirectories(home.resolve("plugin"));
             Files.createSymbolicLink(plugins.resolve(plugin), SERVER.resolve("plugin/" + plugin));
         }
@@ -170,6 +171,7 @@ final class TrinoRig implements AutoCloseable {
                 home.resolve("etc/access-control.properties"),
                 "security.refresh-period=1s\n",
                 StandardOpenOption.APPEND);
+        Files.writeString(home.resolve("etc/catalog/memory.properties"), "connector.name=memory\n");
         Files.writeString(home.resolve("etc/catalog/tpch.properties"), "connector.name=tpch\ntpch.splits-per-node=2\n");
         return java(
                 home,

@@ -211,21 +211,37 @@ class TrinoTrial {
     }
 
     @Test
-    void aClusterThatHidesItsQueriesGetsNoMoreUntilItShowsThem() throws Exception {
+    void aClusterThatHidesAUsersQueriesGetsNoneOfThem() throws Exception {
         Path rules = folder.resolve("fra/etc/rules.json");
         String sound = Files.readString(rules);
         try {
-            Files.writeString(rules, sound.replace("tollgate", "another"));
+            String hiding = "{\"user\": \"tollgate\", \"queryOwner\": \"ann|carl\", \"allow\": []}, ";
+            Files.writeString(rules, sound.replace("\"queries\": [", "\"queries\": [" + hiding));
             await(
                     "the new rules",
                     () -> trino.all().stream().noneMatch(query -> query.site().equals("fra")));
-            idOf(AT_FRA);
-            rig.router.awaitOutput("Sending nothing to fra. The cluster at fra hides queries");
-            assertThat(trino.find(trino.untilEnd(trino.submit(AT_FRA))).site()).isEqualTo("iad");
+            assertThat(siteOf(AT_FRA, "X-Trino-User", "carl")).isEqualTo("iad");
         } finally {
             Files.writeString(rules, sound);
         }
-        rig.router.awaitOutput("The cluster at fra shows its queries again");
+        await(
+                "the old rules",
+                () -> trino.all().stream().anyMatch(query -> query.site().equals("fra")));
+    }
+
+    @Test
+    void aViewRunsWhereItsTablesMayBe() throws Exception {
+        trino.setUp(
+                "CREATE VIEW memory.default.inside AS TABLE nation",
+                "X-Trino-Catalog",
+                "tpch",
+                "X-Trino-Schema",
+                "sf1");
+        trino.setUp("CREATE VIEW memory.default.outside AS TABLE memory.default.inside");
+        trino.setUp("CREATE VIEW memory.default.open AS TABLE tpch.tiny.nation");
+        assertThat(siteOf("SELECT count(*) FROM memory.default.outside")).isEqualTo("iad");
+        assertThat(siteOf("SELECT count(*) FROM memory.default.open")).isEqualTo("fra");
+        assertRefused(trino.post("CREATE VIEW memory.default.v AS TABLE tpch.sf1.nation"), "outside its allowed_sites");
     }
 
     @Test
@@ -254,13 +270,14 @@ class TrinoTrial {
     }
 
     @Test
-    void aGroupThatTheGatewayCannotUseSendsTheQueryNowhere() throws Exception {
+    void aClusterThatIsSwitchedOffInTheGatewayGetsNothing() throws Exception {
         trino.backend("update", rig.backend("iad").replace("true", "false"));
-        assertThat(trino.post(AT_IAD).statusCode()).isEqualTo(500);
-        trino.backend("update", rig.backend("iad"));
-        // Each post that the gateway turns away holds room until its start timeout, and enough of them fill the site.
-        await("the gateway", () -> trino.post(AT_IAD).statusCode() == 200);
-        awaitNothingReserved();
+        try {
+            await("the router", () -> trino.post(AT_IAD).statusCode() == 400);
+            assertRefused(trino.post(AT_IAD), "allowed_sites");
+        } finally {
+            trino.backend("update", rig.backend("iad"));
+        }
         awaitRuns(AT_IAD);
     }
 
@@ -323,6 +340,12 @@ class TrinoTrial {
                 .isCloseTo(figures.get("executionTime").asDouble(), within(0.01));
         assertThat(query.cores() * query.durationS())
                 .isCloseTo(figures.get("cpuTime").asDouble(), within(0.001));
+    }
+
+    private static String siteOf(String sql, String... headers) throws Exception {
+        JsonNode page = trino.untilEnd(trino.submit(sql, headers));
+        assertThat(page.has("error")).as(page.toString()).isFalse();
+        return trino.find(page).site();
     }
 
     private static String idOf(String sql) throws Exception {

@@ -1,0 +1,68 @@
+package dev.tollgate.trino;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Asks the clusters which of them can run a statement: one must show its user's queries, and no view may lead it astray. */
+record Fitness(Statement statement, StatementNames names, Residency residency, Function<String, SiteWatch> watches) {
+    /** Fails with a {@link RoutingRefusal} if none can. One with no workers is left out, unless all are so. */
+    CompletableFuture<List<String>> among(List<String> sites) {
+        List<String> manned = sites.stream()
+                .filter(site -> !watches.apply(site).workers.missing())
+                .toList();
+        Map<String, CompletableFuture<String>> objections = new LinkedHashMap<>();
+        for (String site : manned.isEmpty() ? sites : manned) {
+            objections.put(site, objection(site));
+        }
+        return CompletableFuture.allOf(objections.values().toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> {
+                    List<String> fit = objections.entrySet().stream()
+                            .filter(site -> site.getValue().join().isEmpty())
+                            .map(Map.Entry::getKey)
+                            .toList();
+                    if (fit.isEmpty()) {
+                        throw new RoutingRefusal(String.join(
+                                " ",
+                                objections.values().stream()
+                                        .map(CompletableFuture::join)
+                                        .toList()));
+                    }
+                    return fit;
+                });
+    }
+
+    /** Empty if there is none. */
+    private CompletableFuture<String> objection(String site) {
+        SiteWatch watch = watches.apply(site);
+        List<CompletableFuture<?>> checks = new ArrayList<>(List.of(watch.sight.require(statement.user())));
+        if (residency.anyRule() && statement.seesThroughViews()) {
+            for (String name : names.tables()) {
+                if (!name.equals(names.target()) || statement.readsItsTarget()) {
+                    checks.add(watch.coordinator.tablesBehind(name).thenAccept(behind -> check(site, name, behind)));
+                }
+            }
+        }
+        return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new))
+                .handle((done, fault) -> fault == null
+                        ? ""
+                        : "It cannot run at " + site + ": "
+                                + String.valueOf(Faults.cause(fault).getMessage())
+                                        .replaceFirst("\\.?$", "."));
+    }
+
+    private void check(String site, String view, Set<String> behind) {
+        for (String table : behind) {
+            if (!residency.allows(table, site)) {
+                throw new RoutingRefusal("the view " + view + " reads a table whose allowed_sites leave it out");
+            }
+        }
+        if (names.target() != null) {
+            residency.checkWrite(names.target(), behind);
+        }
+    }
+}

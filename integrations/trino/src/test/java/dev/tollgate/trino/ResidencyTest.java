@@ -1,0 +1,89 @@
+package dev.tollgate.trino;
+
+import static dev.tollgate.trino.Bench.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** hive.us.* may only be at iad, hive.scratch.* is at fra, and a statement that may run anywhere goes to fra. */
+class ResidencyTest {
+    private final Bench bench = new Bench();
+
+    /** The tables are those that the real gateway lists. The outcome is a site, or part of a refusal. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Query               | TABLE scratch.t                                      | hive.scratch.t           | fra
+            Query               | TABLE scratch.v                                      | hive.scratch.v           | iad
+            ShowStats           | SHOW STATS FOR scratch.v                             | hive.scratch.v           | iad
+            Query               | SELECT * FROM scratch.v, pay                         | hive.scratch.v hive.sales.pay | the view hive.scratch.v
+            Query               | TABLE scratch.secret                                 | hive.scratch.secret      | Access Denied
+            DropView            | DROP VIEW scratch.secret                             | hive.scratch.secret      | fra
+            CreateView          | CREATE OR REPLACE VIEW scratch.n AS TABLE us.p       | hive.scratch.n hive.us.p | outside its allowed_sites
+            CreateView          | CREATE VIEW scratch.n AS TABLE scratch.v             | hive.scratch.n hive.scratch.v | outside its allowed_sites
+            CreateView          | CREATE VIEW us.n AS TABLE scratch.v                  | hive.us.n hive.scratch.v | iad
+            CreateTableAsSelect | CREATE TABLE IF NOT EXISTS scratch.n AS TABLE us.p   | hive.scratch.n hive.us.p | outside its allowed_sites
+            Insert              | INSERT INTO scratch.t TABLE us.p                     | hive.scratch.t hive.us.p | outside its allowed_sites
+            Insert              | INSERT INTO us.p TABLE scratch.t                     | hive.scratch.t hive.us.p | iad
+            Update              | UPDATE scratch.t SET a = (TABLE us.p)                | hive.us.p                | outside its allowed_sites
+            RenameTable         | ALTER TABLE us.p RENAME TO scratch.p                 | hive.us.p hive.scratch.p | outside its allowed_sites
+            RenameTable         | ALTER TABLE us.p RENAME TO q                         | hive.us.p hive.us.q      | iad
+            RenameSchema        | ALTER SCHEMA us RENAME TO web                        |                          | outside its allowed_sites
+            RenameSchema        | ALTER SCHEMA sales RENAME TO web                     |                          | outside its allowed_sites
+            Explain             | EXPLAIN UPDATE us.p SET a = 1                        |                          | iad
+            Explain             | EXPLAIN (TYPE IO) EXECUTE p                          |                          | EXPLAIN EXECUTE
+            ExplainAnalyze      | EXPLAIN ANALYZE VERBOSE EXECUTE p                    |                          | EXPLAIN EXECUTE
+            ShowStats           | SHOW STATS FOR (WITH nope AS (TABLE nope) TABLE nope) |                         | hive.sales.nope
+            DescribeOutput      | DESCRIBE OUTPUT p                                    |                          | iad
+            DescribeOutput      | DESCRIBE OUTPUT open                                 |                          | fra
+            DescribeOutput      | DESCRIBE OUTPUT long                                 |                          | compressed
+            ShowGrants          | SHOW GRANTS ON TABLE us.p                            |                          | iad
+            Grant               | GRANT SELECT ON hive.us.p TO bob                     |                          | iad
+            Revoke              | REVOKE SELECT ON SCHEMA us FROM bob                  |                          | iad
+            CreateTable         | CREATE TABLE us.n (LIKE pay)                         | hive.us.n                | allowed_sites
+            Query               | SELECT * FROM TABLE(query(query => 'TABLE p'))       | hive.scratch.query       | full name
+            Query               | SELECT * FROM TABLE(scratch.query('TABLE us.p'))     | hive.scratch.query       | hive.*
+            Query               | SELECT * FROM TABLE(sequence(1, 3))                  | hive.scratch.sequence    | fra
+            Call                | CALL system.execute(query => 'DELETE FROM us.p')     |                          | hive.*
+            Call                | CALL hive.system.sync_partition_metadata('us', 'p', 'FULL') |                   | iad
+            Call                | CALL system.vacuum(schema_name => 'web', table_name => 'c') |                   | fra
+            DropTable           | DROP TABLE unlisted.t                                | hive.unlisted.t          | does not say where
+            """)
+    void aStatementKeepsToTheAllowedSitesOfAllThatItTouches(String type, String sql, String tables, String outcome) {
+        for (Bench.FakeCoordinator cluster : Set.of(bench.fra, bench.iad)) {
+            cluster.views.put("hive.scratch.v", Set.of("hive.scratch.v", "hive.us.p"));
+            cluster.views.put("hive.scratch.secret", null);
+        }
+        String prepared = "p=" + encoded("SELECT a, b FROM web.c, us.p") + ", long=$zstd:KLUv, open="
+                + encoded("SELECT a, pay FROM web.c");
+        Router.Route route = bench.post(
+                        request(type, sql, tables == null ? new String[0] : tables.split(" ")),
+                        Map.of("X-Trino-Prepared-Statement", prepared))
+                .getNow(null);
+        if (outcome.matches("fra|iad")) {
+            assertThat(route.routingGroup()).as("%s", route).endsWith(outcome);
+            assertThat(bench.leases.asked.get(0).computeSites().contains("fra")).isEqualTo(outcome.equals("fra"));
+        } else {
+            assertThat(route.errors()).singleElement().asString().contains(outcome);
+            assertThat(bench.leases.asked).isEmpty();
+        }
+    }
+
+    @Test
+    void aViewIsLookedUpAgainForEachStatement() {
+        assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
+                .endsWith("fra");
+        bench.fra.views.put("hive.scratch.v", Set.of("hive.us.p"));
+        assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
+                .endsWith("iad");
+    }
+
+    private static String encoded(String sql) {
+        return URLEncoder.encode(sql, StandardCharsets.UTF_8);
+    }
+}
