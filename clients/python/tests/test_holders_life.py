@@ -49,6 +49,7 @@ class Life:
         self.file = folder / f"{kind}.json"
         self.file.write_text(json.dumps(self.query))
         self.holders: list[subprocess.Popen[str]] = []
+        stack.callback(self.cancel)
 
     def asking(self, cores: float, lease_s: float) -> Query:
         site = SITES[self.kind]
