@@ -8,4 +8,4 @@ Found by a tester that was a model. A window 28 days old gave "0 refused.", and 
 
 **Fix.** A list of refusals that reaches further back gets 400, which points to the history. The column is `CAPACITY NOW`.
 
-**Test.** `TopologyTest.refusalsThatAreNoLongerKeptAreNotCalledNone`. Its first case has not been run again yet.
+**Test.** `TopologyTest.refusalsThatAreNoLongerKeptAreNotCalledNone`. On real processes, `queries refused` for a day long past now fails, and says why. `explain` was not run again.

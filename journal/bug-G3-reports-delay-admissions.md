@@ -8,6 +8,6 @@ Found by a tester that was a model. `usage` with 360,000 tenants or a million le
 
 **Fix.** [Usage](usage.md#very-many-tenants-and-leases) keeps its totals in RocksDB and has pages. [Other reports](size.md#reports) have their own threads and connection, share rounds, and hold no lock for long.
 
-**Test.** `SmallHeapIT.theUsageOfMoreTenantsThanTheHeapCouldHoldComesWhole`, `UsageIndexTest`. Its first case has not been run again yet.
+**Test.** `SmallHeapIT.theUsageOfMoreTenantsThanTheHeapCouldHoldComesWhole`, `UsageIndexTest`. The first test is its case for `usage` on real processes, with smaller heaps. The waits of queries beside reports were not measured again.
 
 Cost: the `usage/` folder is summed again once, and a report of over 100,000 rows needs `limit`.

@@ -8,4 +8,4 @@ Found by a tester that was a model. With the replicas paused and `timeout_s=0.1`
 
 **Fix.** `HttpExchange.respondWith`, through which all of them answer, gives 503 at the request's last moment. Lists give their cells no longer than the request has. A node now gives up after at least 1.8 s, where 2 s and its sweep passed the promise for `timeout_s=0`.
 
-**Test.** `TopologyTest.noPathOutlastsItsTimeout`. Its first case has not been run again yet.
+**Test.** `TopologyTest.noPathOutlastsItsTimeout`. Its case was run again on real processes, and holds.

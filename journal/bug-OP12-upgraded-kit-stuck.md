@@ -6,6 +6,6 @@ Found by a tester that was a model. `configure` said "Finish the upgrade" for a 
 
 **Cause.** A kit never hears of upgrades, and checked the file against the level that it was made at.
 
-**Fix.** It leaves that check to the cluster.
+**Fix.** That check is gone, since no node of level 0 runs beside this release.
 
-**Test.** `KitTest.aKitOfTheFirstReleaseTakesABudget`. Its first case has not been run again yet.
+**Test.** `KitTest.aKitOfTheFirstReleaseTakesABudget`. Its case holds with a kit of 0.1.0, whose nodes were all stopped for the upgrade, waiting for level 2 in place of 1.

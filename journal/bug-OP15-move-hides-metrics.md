@@ -8,4 +8,4 @@ Found by a tester that was a model. `tollgate_resource_reserved` summed to 0 for
 
 **Fix.** A cell reports what its queries hold of a resource on all its indexes.
 
-**Test.** `SuccessorTest`. Its first case has not been run again yet.
+**Test.** `SuccessorTest`. Its case was run again on real processes, and holds.

@@ -8,6 +8,6 @@ Found by a reading of the code. With no `over_link`, a probe that the network re
 
 **Fix.** Except on loopback, `configure` refuses both. Each link needs addresses of its own, or the hosts file must say `reroutes: false`. A folder needs `tenants`, where `["*"]` opens it to all.
 
-**Test.** `KitTest.theOperatorMustSayHowLinksAreProbed`, `KitTest.aFolderIsOpenToEveryTenantOnlyIfTheOperatorSaysSo`. Its first case has not been run again yet.
+**Test.** `KitTest.theOperatorMustSayHowLinksAreProbed`, `KitTest.aFolderIsOpenToEveryTenantOnlyIfTheOperatorSaysSo`. It was found by reading, and the tests run `configure`'s own code.
 
 An existing kit needs those lines before `configure` runs again. A configuration that is written by hand is taken as it is.

@@ -6,6 +6,6 @@ Found by a tester that was a model. With `usage/` deleted under a running replic
 
 **Cause.** Adding a block was outside the code that starts again, and did not make the folder.
 
-**Fix.** In the [new index](bug-G3-reports-delay-admissions.md), any fault of the table starts it again, in a folder that it makes.
+**Fix.** In the [new index](bug-G3-reports-delay-admissions.md), the open table goes on answering, and its first fault starts it again, in a folder that it makes.
 
-**Test.** `UsageIndexTest`. Its first case has not been run again yet.
+**Test.** `UsageIndexTest`. Its case was run again on real processes, and holds.

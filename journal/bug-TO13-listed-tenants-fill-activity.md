@@ -8,4 +8,4 @@ Found by a tester that was a model. With 500 listed tenants active, the first un
 
 **Fix.** It counts only the unlisted.
 
-**Test.** `ActivityTest.listedTenantsTakeNoPlaceOfAnUnlistedOne`. Its first case has not been run again yet.
+**Test.** `ActivityTest.listedTenantsTakeNoPlaceOfAnUnlistedOne`. Its case was run again on real processes, and holds.

@@ -69,18 +69,19 @@ class OverloadTest {
     @Test
     void renewalsGetThroughAFloodOfQueries() throws Exception {
         for (int batch = 0; batch < 5; batch++) {
-            String submits = ops(IntStream.range(0, 10_000).mapToObj(number -> op("submit", number + "@fra")));
+            String submits = ops(IntStream.range(0, 10_000).mapToObj(number -> patient(op("submit", number + "@fra"))));
             var unused = agent.client().sendAsync(batch(agent, submits), BodyHandlers.discarding());
         }
         await(() -> leader.held.size() >= 50_000);
-        assertThat(agent.put("/v1/queries/more@fra", query("")).status()).isEqualTo(429);
+        assertThat(agent.put("/v1/queries/more@fra", patient(query(""))).status())
+                .isEqualTo(429);
         assertThat(agent.post("/v1/queries/old@fra/renew", "").status()).isEqualTo(200);
-        assertThat(agent.batch(op("submit", "more@fra"), op("renew", "old@fra"), op("complete", "old@fra"))
+        assertThat(agent.batch(patient(op("submit", "more@fra")), op("renew", "old@fra"), op("complete", "old@fra"))
                         .statuses())
                 .containsExactly(429, 200, 200);
         leader.holds = request -> false;
         leader.held.forEach(held -> held.reply().accept(ScriptedReplica.admission("q")));
-        await(() -> agent.put("/v1/queries/more@fra", query("")).status() == 200);
+        await(() -> agent.put("/v1/queries/more@fra", patient(query(""))).status() == 200);
     }
 
     @Test
@@ -141,6 +142,11 @@ class OverloadTest {
                 .toList();
         leader.answers = request -> new Answer.Synced(100, Nodes.TWO_CELLS, List.of());
         assertThat(agent.get("/v1/events?cell=eu&timeout_s=50").text().length()).isBetween(4_000_000, 4 << 20);
+    }
+
+    /** Others are throttled after a second with no answer, so how many get in would depend on the machine's speed. */
+    private static String patient(String submit) {
+        return submit.replace("60,", "60, \"max_wait_s\": 600,");
     }
 
     private static HttpRequest batch(Calls calls, String body) {

@@ -157,6 +157,7 @@ class WireTest {
     private Socket send(String request) throws IOException {
         Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(), URI.create(node.url()).getPort());
+        socket.setSoTimeout(50_000);
         socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
         return socket;
     }

@@ -52,8 +52,10 @@ class ClientConnectionsTest {
     }
 
     private Socket connect() throws IOException {
-        sockets.add(new Socket(InetAddress.getLoopbackAddress(), address.port()));
-        return sockets.get(sockets.size() - 1);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port());
+        sockets.add(socket);
+        socket.setSoTimeout(60_000);
+        return socket;
     }
 
     private static Socket ask(Socket socket, String path) throws IOException {

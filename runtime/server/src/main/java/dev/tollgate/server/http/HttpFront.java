@@ -8,9 +8,11 @@ import dev.tollgate.transport.ClientConnections;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
+import dev.tollgate.transport.VertxInternals;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Future;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -67,6 +69,7 @@ public final class HttpFront {
                 () -> loops.vertx()
                         .createHttpServer(options)
                         .exceptionHandler(fault -> LOG.debug("A client's connection failed", fault))
+                        .connectionHandler(HttpFront::closeOnFault)
                         .invalidRequestHandler(this::refuse)
                         .requestHandler(this::handle)
                         .listen(address.socketAddress()));
@@ -101,6 +104,11 @@ public final class HttpFront {
         } catch (RuntimeException fault) {
             context.respond(failure(fault));
         }
+    }
+
+    /** Netty fails a connection at 128 unanswered requests, but TLS would then go on reading from it for 3 s. */
+    private static void closeOnFault(HttpConnection connection) {
+        connection.exceptionHandler(fault -> VertxInternals.closeAtOnce(connection));
     }
 
     private void refuse(HttpServerRequest request) {

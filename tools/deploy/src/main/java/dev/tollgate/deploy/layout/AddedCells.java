@@ -3,7 +3,6 @@ package dev.tollgate.deploy.layout;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
@@ -48,9 +47,9 @@ public record AddedCells(List<ClusterConfig> foundings, List<String> fencedCells
         return member.replica() && fencedCells.contains(member.cell());
     }
 
-    /** The same configuration if the topology is no change. A kit never hears of upgrades, so the level is for the cluster to check. */
+    /** The same configuration if the topology is no change.  */
     public ClusterConfig amend(ClusterConfig latest, Topology edited) {
-        ClusterConfig amended = new Amendment(latest.foundedAt(FeatureLevel.LATEST), fencedCells).edit(edited);
+        ClusterConfig amended = new Amendment(latest, fencedCells).edit(edited);
         return amended.topology().equals(latest.topology()) ? latest : amended;
     }
 
