@@ -10,7 +10,7 @@ Found by a tester that was a model, on real processes.
 
 **Fix.** A leader takes the median of its own date, its agents', and the log's last one carried on by the monotonic clock (`Calendar`). An opening, which comes before any agent is heard, moves no bill and no activity. `status` names the leader as `date_wrong`.
 
-**Test.** `BudgetDaysTest.oneMachinesDateMovesNoBillAndIsNamed`, and the test after it. The simulation's jumps of dates no longer turn its check of budgets off.
+**Test.** `BudgetDaysTest.oneMachinesDateMovesNoBillAndIsNamed`, and the test after it. `ActivityTest.anOpeningWithAWrongDateErasesNothing`. The simulation's jumps of dates no longer turn its check of budgets off.
 
 **Run again.** Its script holds on real processes.
 

@@ -12,4 +12,4 @@ Found by a tester that was a model, on real processes.
 
 **Test.** `MovesTest.aReplacementTakesOverRoomAtASiteThatHasMoved`, and `ShrinkingIsAdmitted` in the simulation.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** `faults moved-shrink` takes its steps on real processes, and passes.

@@ -12,4 +12,4 @@ Found by the simulation, and then shown on real processes by a tester that was a
 
 **Test.** `AbsentCellTest.aSiteAndItsPoolAreBorrowedInOneRound`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** `faults far-pool` takes its steps on real processes, and passes.

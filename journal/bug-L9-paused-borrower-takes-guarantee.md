@@ -12,4 +12,4 @@ Found by a tester that was a model, on real processes.
 
 **Test.** `AbsentCellTest.aLostBorrowerKeepsOfAGuaranteeOnlyWhatItsTenantRunsThere`.
 
-**Run again.** Its first case was not run again on real processes.
+**Run again.** `faults paused-pool` takes its steps on real processes, and passes.

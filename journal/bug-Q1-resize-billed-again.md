@@ -10,7 +10,7 @@ Found by a tester that was a model, on real processes.
 
 **Fix.** A lease remembers its bill and when its transfer began (`Transfer`). What cannot have moved yet at the reserved rate counts toward the replacement's bill. The event says how much, as `already_paid_usd`.
 
-**Test.** `ResizeTest.aTransferIsBilledOnceAndWhatHasMovedStaysBilled`, and the audit's `TenantsTest` for a planted excess.
+**Test.** `ResizeTest.aTransferIsBilledOnceAndWhatHasMovedStaysBilled`, `MeterTest.aReplacementAddsOnlyWhatWasNotPaidAlready`, and the audit's `TenantsTest` for a planted excess.
 
 **Run again.** Its script holds on real processes.
 

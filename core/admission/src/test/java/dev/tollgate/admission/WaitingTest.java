@@ -2,6 +2,7 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
@@ -9,6 +10,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -39,6 +41,32 @@ class WaitingTest {
         cell.runUntil(600);
 
         assertThat(startOf("large")).isLessThan(455);
+    }
+
+    @Test
+    void onePastQueryOfHighValueDoesNotStopRoomBeingHeld() {
+        submit(250, query("outlier", "small", 1, 3).withValue(1e9));
+        stream("small", "a", 0, 1);
+        submit(300, query("large", "large", 90, 60).withValue(1000).withMaxWaitS(200));
+        cell.runUntil(520);
+
+        assertThat(startOf("large")).isLessThan(455);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 1e6})
+    void aQuoteBesideHeldRoomIsWhatTheQueryWouldGet(double value) {
+        submit(0, query("half", "x", 50, 100));
+        submit(1, query("large", "large", 100, 60).withValue(100).withMaxWaitS(150));
+        Query urgent = query("urgent", "x", 10, 1000).withValue(value);
+        List<Answer> quotes = new ArrayList<>();
+        cell.at(70, () -> cell.leader.request(new Request.Quote(urgent), quotes::add, cell.now()));
+        submit(71, urgent);
+        cell.runUntil(75);
+
+        assertThat(((Answer.Quoted) quotes.get(0)).decision() instanceof Decision.Admission)
+                .isEqualTo(startOf("urgent") < 75)
+                .isEqualTo(value > 1);
     }
 
     @Test

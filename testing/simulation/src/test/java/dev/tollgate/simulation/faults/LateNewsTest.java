@@ -15,6 +15,7 @@ import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,6 +61,21 @@ class LateNewsTest {
         assertThat(regions.stage.scheduler.now() - sentAt).isLessThanOrEqualTo(2 * Scheduler.SECOND);
         assertThat(regions.reasonFor(regions.pinned(AP, "na1", 320).withMaxWaitS(3)))
                 .isEqualTo("admitted");
+    }
+
+    /** Each quota is lent out in advance, so the first query that needs all of it waits for a recall. */
+    @Test
+    @KnownBug("G2")
+    void aTenantWithAQuotaIsFirstAnsweredAsQuicklyAsOneWithout() {
+        Regions regions = new Regions(new TenantLimit("limited", 2.0, null, null));
+        int home = (regions.ownerOf("cores:limited") + 1) % 3;
+        String site = regions.estate().site(4 * home).name();
+        regions.admit(regions.pinned(home, site, 2));
+        long start = regions.stage.scheduler.now();
+        regions.admit(regions.pinned(home, site, 2));
+        long between = regions.stage.scheduler.now();
+        regions.admit(regions.pinned(home, site, 2).withTenant("limited"));
+        assertThat(regions.stage.scheduler.now() - between).isLessThanOrEqualTo(2 * (between - start));
     }
 
     /** What is said to be in use of the site, beyond what is of its pools, would come out of the guarantee. */
