@@ -121,3 +121,6 @@ A transaction's ID first appears in the reply to `START TRANSACTION`, which does
 therefore go to one fixed cluster, which needs no state and survives a restart. A spooled segment's address is encrypted
 and names no query. Probing each cluster for it would fetch it twice, and a probe of its `ack` would delete it. The router
 instead replaces the client's list of encodings, and Trino sends the rows inline. No test runs a real spooling store.
+
+The test for hidden queries and the order at the gate have since changed: see [J9](bug-J9-hidden-queries.md) and [J12](bug-J12-flood-crowds-out.md).
+So has the length of a lease: see [J8](bug-J8-query-outlives-lease.md).
