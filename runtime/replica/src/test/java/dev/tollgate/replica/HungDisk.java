@@ -1,5 +1,7 @@
 package dev.tollgate.replica;
 
+import static dev.tollgate.replica.Internals.field;
+import static dev.tollgate.replica.Internals.read;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
@@ -12,9 +14,7 @@ final class HungDisk implements AutoCloseable {
     private final CompletableFuture<Void> released = new CompletableFuture<>();
 
     HungDisk(Replica replica) throws ReflectiveOperationException, IOException {
-        RaftServer server = (RaftServer) read(read(replica, "consensus"), "server");
-        Object writer =
-                read(server.getDivision(server.getGroupIds().iterator().next()).getRaftLog(), "fileLogWorker");
+        Object writer = read(Internals.division(replica).getRaftLog(), "fileLogWorker");
         StateMachine machine = (StateMachine) read(writer, "stateMachine");
         field(writer, "stateMachine")
                 .set(
@@ -26,16 +26,6 @@ final class HungDisk implements AutoCloseable {
                                     released.join();
                                     return method.invoke(machine, arguments);
                                 }));
-    }
-
-    private static Object read(Object owner, String name) throws ReflectiveOperationException {
-        return field(owner, name).get(owner);
-    }
-
-    private static Field field(Object owner, String name) throws NoSuchFieldException {
-        Field field = owner.getClass().getDeclaredField(name);
-        field.setAccessible(true);
-        return field;
     }
 
     @Override
