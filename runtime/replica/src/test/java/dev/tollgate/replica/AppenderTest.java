@@ -22,9 +22,10 @@ class AppenderTest {
                 Object role = read(Internals.division(cell.get(cell.leader())), "role");
                 leading = ((AtomicReference<?>) read(role, "leaderState")).get();
             }
-            LogAppender appender =
-                    (LogAppender) ((Iterable<?>) read(leading, "senders")).iterator().next();
-            Method denied = appender.getClass().getDeclaredMethod("getNextIndexForInconsistency", long.class, long.class);
+            LogAppender appender = (LogAppender)
+                    ((Iterable<?>) read(leading, "senders")).iterator().next();
+            Method denied =
+                    appender.getClass().getDeclaredMethod("getNextIndexForInconsistency", long.class, long.class);
             denied.setAccessible(true);
             TestCell.awaitTrue(() -> appender.getFollower().getMatchIndex() > 3 || !appender.isRunning());
             long next = appender.getFollower().getMatchIndex() + 1;

@@ -3,10 +3,13 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.replica.store.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,6 +89,12 @@ class FiveReplicasTest {
             int leader = cell.leader();
             int restarted = (leader + 1) % 5;
             cell.stop(restarted, (leader + 2) % 5);
+            // The leader logs that they are silent, and then nothing more.
+            TestCell.awaitTrue(() -> {
+                Position before = cell.get(leader).committed();
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(8));
+                return cell.get(leader).committed().equals(before);
+            });
 
             cell.start(restarted);
 

@@ -2,11 +2,10 @@ package dev.tollgate.replica;
 
 import static dev.tollgate.replica.Internals.field;
 import static dev.tollgate.replica.Internals.read;
+
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.statemachine.StateMachine;
 
 /** Holds a running replica's log writer just before each sync, as a disk does that has stopped answering. */

@@ -2,6 +2,7 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
@@ -9,6 +10,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -103,18 +105,31 @@ class ReplicationTest {
     @Test
     void aSilentLeaderIsReplacedWithoutWaitingForRatisToLook() throws IOException {
         RaftTuning sleepy = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20, Duration.ofDays(1));
-        try (TestCell cell = new TestCell(root, 3, sleepy, 0).startAll()) {
-            List<Decision> decisions = cell.admit("a", 10);
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)) {
+            // Only one sleeps, and only it can win. An election that fails must wait for Ratis's timer.
+            cell.ownTuning.put(2, sleepy);
+            List<Decision> decisions = cell.startAll().admit("a", 10);
+            if (cell.leader() == 2) {
+                cell.decideWithout(List.of(2), "deposed");
+                cell.cutOff(List.of());
+            }
             cell.awaitAgreement();
-            // The followers' first timers, which are short, run out.
+            // Its first timer, which is short, runs out.
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
-            // Only one can win. After a split vote, both would have to wait for Ratis's timer.
-            int leader = cell.leader();
-            cell.proxy(leader, (leader + 1) % 3).ban("ahead0");
+            File termAndVote = DataFolder.existing(cell.folder(2))
+                    .log()
+                    .resolve("raft-meta")
+                    .toFile();
+            String before = contentOf(termAndVote);
+            int leader = cell.leader() % 2;
+            cell.proxy(leader, 1 - leader).ban("ahead0");
             cell.admit("ahead", 1);
 
             cell.stop(leader);
 
+            TestCell.awaitTrue(() -> !contentOf(termAndVote).equals(before));
+            cell.proxy(leader, 1 - leader).ban(null);
+            cell.start(leader);
             cell.assertKeeps(decisions);
         }
     }

@@ -67,6 +67,7 @@ final class TestCell implements AutoCloseable {
     private final Map<Integer, Replica> running = new ConcurrentHashMap<>();
     private final Set<Integer> founders = new HashSet<>();
     final Map<Integer, NodeConfig.Security> security = new HashMap<>();
+    final Map<Integer, RaftTuning> ownTuning = new HashMap<>();
 
     /** What an agent tells each replica that starts. */
     Position witnessed;
@@ -200,7 +201,8 @@ final class TestCell implements AutoCloseable {
             if (founders.remove(replica)) {
                 Files.write(ticket, new byte[0]);
             }
-            Replica started = Replica.start(config(replica), ticket, FirstCopy.POLICY, agents, tuning);
+            Replica started = Replica.start(
+                    config(replica), ticket, FirstCopy.POLICY, agents, ownTuning.getOrDefault(replica, tuning));
             if (witnessed != null) {
                 started.witnessed("agent", witnessed, Terms.NO_STAMP);
             }

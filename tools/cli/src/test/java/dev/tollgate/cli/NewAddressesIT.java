@@ -43,7 +43,8 @@ class NewAddressesIT {
     @Timeout(400)
     void theThirdFindsThemHoweverLongTheJdkWouldKeepTheOldAddresses() throws Exception {
         Documents.write(folder.resolve("topology.json"), Launch.THREE_SITES);
-        Files.writeString(folder.resolve("hosts.yaml"), "sites: {a: [127.0.2.1], b: [b.test], c: [c.test]}");
+        Files.writeString(
+                folder.resolve("hosts.yaml"), "reroutes: false\nsites: {a: [127.0.2.1], b: [b.test], c: [c.test]}");
         Launch.tollgate(
                         folder,
                         "configure",

@@ -79,7 +79,8 @@ final class Disks {
     /** Flips a bit in each list of a checkpoint's tables, and in the first records of each file of the log. */
     void rot(Node replica) throws IOException {
         try (Stream<Path> files = Files.walk(Path.of(replica.dataDir(), "raft"))) {
-            for (Path file : files.filter(one -> String.valueOf(one.getFileName()).matches("log_.*|MANIFEST-.*"))
+            for (Path file : files.filter(
+                            one -> String.valueOf(one.getFileName()).matches("log_.*|MANIFEST-.*"))
                     .sorted()
                     .toList()) {
                 byte[] bytes = Files.readAllBytes(file);
