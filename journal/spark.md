@@ -32,7 +32,7 @@ drops it as soon as they are gone. So each task also checks its host, and fails 
 would be a hard rule, but in a standalone cluster they need dynamic allocation, and an executor for each profile.
 
 Spark has no limit on one job's tasks. A semaphore in the task would hold slots while it waits. Instead each stage is folded
-into as many partitions as there are cores, and a fragment's stages run one after another.
+into as many tasks as there are cores, and a fragment's stages run one after another. [At first that changed results](spark-cuts.md).
 
 ## What the first runs showed
 

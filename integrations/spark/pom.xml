@@ -10,6 +10,24 @@
   <artifactId>tollgate-spark</artifactId>
   <description>A Spark SQL extension that runs each query where Tollgate places it.</description>
 
+  <properties>
+    <argLine>--add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
+    <tests.forks>1</tests.forks>
+  </properties>
+
+  <!-- The tests start Spark, which needs its own versions. The client has its copies under other names. -->
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
+        <version>2.18.2</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
+
   <dependencies>
     <dependency>
       <groupId>dev.tollgate</groupId>
@@ -33,10 +51,6 @@
       <scope>provided</scope>
       <exclusions>
         <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
           <groupId>org.rocksdb</groupId>
           <artifactId>*</artifactId>
         </exclusion>
@@ -46,6 +60,11 @@
       <groupId>dev.tollgate</groupId>
       <artifactId>tollgate-support</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,11 +4,11 @@ package dev.tollgate.spark;
 public final class PlacementException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    PlacementException(String message) {
+    public PlacementException(String message) {
         super(message);
     }
 
-    PlacementException(String message, Throwable cause) {
+    public PlacementException(String message, Throwable cause) {
         super(message, cause);
     }
 }

@@ -1,39 +1,39 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.files.DriverReads;
+import dev.tollgate.spark.files.JobGate;
+import dev.tollgate.spark.settings.Caller;
+import dev.tollgate.spark.settings.Settings;
 import java.util.List;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.rules.Rule;
-import org.apache.spark.sql.execution.ColumnarRule;
-import org.apache.spark.sql.execution.SparkPlan;
 import scala.runtime.BoxedUnit;
 
-/** The class to name in {@code spark.sql.extensions}. */
+/**
+ * The class to name in {@code spark.sql.extensions}. It must load on any version of Spark, which only warns of an
+ * extension that it cannot link, and then runs every query unchecked.
+ */
 public final class TollgateExtension implements SparkSessionExtensionsProvider {
-    /** Each of these would change a plan, or move data, after it has been placed. */
-    private static final List<String> SWITCHED_OFF = List.of(
-            "spark.sql.adaptive.enabled",
-            "spark.sql.optimizer.dynamicPartitionPruning.enabled",
-            "spark.sql.optimizer.runtime.bloomFilter.enabled",
-            "spark.sql.sources.bucketing.enabled");
+    /** Those on which {@code testing/spark/run compare} has passed. Even a patch release can change a plan's rules. */
+    private static final List<String> TESTED_VERSIONS = List.of("4.0.1");
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
-        // It runs before each plan is optimized, so a SET cannot undo it.
-        extensions.injectPlanNormalizationRule(session -> new Rule<LogicalPlan>() {
-            @Override
-            public LogicalPlan apply(LogicalPlan plan) {
-                SWITCHED_OFF.forEach(key -> session.conf().set(key, false));
-                return plan;
-            }
-        });
-        extensions.injectColumnar(session -> new ColumnarRule() {
-            @Override
-            public Rule<SparkPlan> preColumnarTransitions() {
-                return new PlanRule(session);
-            }
-        });
+        checkVersion(org.apache.spark.package$.MODULE$.SPARK_VERSION());
+        Settings settings = Settings.of(SparkEnv.get().conf());
+        Caller.addTo(extensions, settings);
+        DriverReads.addTo(extensions, settings);
+        JobGate.addTo(SparkContext.getOrCreate(), settings);
+        Rules.addTo(extensions);
         return BoxedUnit.UNIT;
+    }
+
+    static void checkVersion(String version) {
+        if (!TESTED_VERSIONS.contains(version)) {
+            throw new PlacementException("Tollgate's extension is not tested with Spark " + version
+                    + ", and could give wrong results. Use Spark " + String.join(" or ", TESTED_VERSIONS) + ".");
+        }
     }
 }

@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** What Tollgate's history says of some statements. One statement has several admissions if it moved or grew. */
+/** What Tollgate's history says of some statements. A statement has an admission for each stage. */
 final class Bill {
     final List<JsonNode> admissions = new ArrayList<>();
     final List<JsonNode> releases = new ArrayList<>();
@@ -34,6 +35,12 @@ final class Bill {
 
     boolean isEachReleasedOnce() {
         return ids(admissions).equals(ids(releases));
+    }
+
+    Set<String> tenants() {
+        return admissions.stream()
+                .map(admission -> admission.at("/query/tenant").asText())
+                .collect(Collectors.toSet());
     }
 
     List<String> causes() {
@@ -75,12 +82,30 @@ final class Bill {
         return bytes;
     }
 
+    /** The labels of the statements that reserved a link. */
+    Set<String> labelsOnLinks() {
+        return admissions.stream()
+                .filter(admission ->
+                        !admission.at("/decision/placement/reserved/kbps").isEmpty())
+                .map(admission -> admission.at("/query/labels/job").asText())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether some input was admitted twice, as after a fault, or after a relay refused to move more than was declared. */
+    boolean repeatsAStage() {
+        List<String> read = admissions.stream()
+                .map(admission ->
+                        admission.at("/query/inputs").findValuesAsText("name").toString())
+                .toList();
+        return Set.copyOf(read).size() < read.size();
+    }
+
     /** A line for each part of each placement. */
     List<String> placements() {
         List<String> lines = new ArrayList<>();
         for (JsonNode admission : admissions) {
             if (!lines.isEmpty()) {
-                lines.add(admission.at("/query/replaces").isTextual() ? "and then, in its place:" : "and then:");
+                lines.add("and then:");
             }
             for (JsonNode part : admission.at("/decision/placement/parts")) {
                 JsonNode input =

@@ -7,14 +7,14 @@ import java.util.List;
 final class Checks {
     private final List<String> failures = new ArrayList<>();
 
-    void that(boolean holds, String otherwise) {
+    synchronized void that(boolean holds, String otherwise) {
         if (!holds) {
             failures.add(otherwise);
             System.out.println("   FAILED: " + otherwise);
         }
     }
 
-    boolean passed() {
+    synchronized boolean passed() {
         return failures.isEmpty();
     }
 }

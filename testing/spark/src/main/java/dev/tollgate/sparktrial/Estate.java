@@ -4,12 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,51 +22,21 @@ import java.util.stream.Stream;
 final class Estate {
     static final int CORES = 12;
 
+    /** It has a quota of two cores. */
+    static final String SMALL_TENANT = "intern";
+
     /** The cheapest way from sin to fra is through iad. */
     static final Map<String, Double> USD_PER_GB = Map.of("fra iad", 0.02, "iad sin", 0.05, "fra sin", 0.12);
 
     private final Processes processes;
-    private final Lake lake;
+    private final List<Lake.Folder> tables;
     private final Path dir;
     private final List<JsonNode> events = new ArrayList<>();
+    private SecureNodes secure;
 
     /** {@code rttMs} 0 leaves the emulated WAN out. */
-    Estate(Processes processes, Lake lake, double gbps, int rttMs) throws IOException {
-        this.processes = processes;
-        this.lake = lake;
-        dir = Files.createTempDirectory(processes.folder, "tollgate");
-        List<Object> links = new ArrayList<>();
-        new TreeMap<>(USD_PER_GB)
-                .forEach((ends, usd) -> links.add(Map.of(
-                        "a",
-                        ends.substring(0, 3),
-                        "b",
-                        ends.substring(4),
-                        "gbps",
-                        gbps,
-                        "usd_per_gb",
-                        usd,
-                        "rtt_ms",
-                        Math.max(1, rttMs))));
-        List<?> sites = Lake.SITES.stream()
-                .map(site -> Map.of("name", site, "region", "world", "servers", 1, "cores_per_server", CORES))
-                .toList();
-        List<Object> folders = new ArrayList<>();
-        for (String site : Lake.SITES) {
-            folders.add(Map.of(
-                    "name", "spark-scratch", "site", site, "path", scratch(site).toString()));
-            lake.folders().stream()
-                    .filter(folder -> folder.sites().contains(site))
-                    .forEach(folder -> folders.add(Map.of(
-                            "name",
-                            folder.name(),
-                            "site",
-                            site,
-                            "path",
-                            folder.path().toString())));
-        }
-        Processes.JSON.writeValue(dir.resolve("topology.json").toFile(), Map.of("sites", sites, "links", links));
-        Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), Map.of("folders", folders));
+    Estate(Processes processes, Lake lake, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
+        this(processes, lake.folders(), gbps, rttMs, usdPerGb, CORES);
         tollgate(
                 "up",
                 "--topology",
@@ -74,6 +48,76 @@ final class Estate {
                 "--wan",
                 rttMs > 0 ? "on" : "off");
         processes.atEnd(() -> tollgate("down"));
+    }
+
+    /** With TLS and tokens, and room for many statements at once. It has no emulated WAN. */
+    static Estate secure(Processes processes, List<Lake.Folder> tables) throws Exception {
+        Estate estate = new Estate(processes, tables, 100, 0, USD_PER_GB, 1000);
+        estate.secure = new SecureNodes(processes, estate.dir);
+        for (JsonNode node : estate.nodes(".*", ".*")) {
+            estate.secure.awaitHealth(node.get("url").asText());
+        }
+        return estate;
+    }
+
+    private Estate(
+            Processes processes,
+            List<Lake.Folder> tables,
+            double gbps,
+            int rttMs,
+            Map<String, Double> usdPerGb,
+            int cores)
+            throws IOException {
+        this.processes = processes;
+        this.tables = tables;
+        dir = Files.createTempDirectory(processes.folder, "tollgate");
+        List<Object> links = new ArrayList<>();
+        new TreeMap<>(usdPerGb)
+                .forEach((ends, usd) -> links.add(Map.of(
+                        "a",
+                        ends.substring(0, 3),
+                        "b",
+                        ends.substring(4),
+                        "gbps",
+                        gbps,
+                        "usd_per_gb",
+                        usd,
+                        "rtt_ms",
+                        Math.max(1, rttMs))));
+        List<?> sites = usdPerGb.keySet().stream()
+                .flatMap(ends -> Stream.of(ends.split(" ")))
+                .distinct()
+                .sorted()
+                .map(site -> Map.of("name", site, "region", "world", "servers", 1, "cores_per_server", cores))
+                .toList();
+        List<Object> folders = new ArrayList<>();
+        for (Lake.Folder table : tables) {
+            Files.createDirectories(table.path());
+        }
+        for (String site : Lake.SITES) {
+            Files.createDirectories(scratch(site));
+            folders.add(Map.of(
+                    "name", "spark-scratch", "site", site, "path", scratch(site).toString()));
+            tables.stream()
+                    .filter(folder -> folder.sites().contains(site))
+                    .forEach(folder -> folders.add(Map.of(
+                            "name",
+                            folder.name(),
+                            "site",
+                            site,
+                            "path",
+                            folder.path().toString())));
+        }
+        Processes.JSON.writeValue(
+                dir.resolve("topology.json").toFile(),
+                Map.of(
+                        "sites",
+                        sites,
+                        "links",
+                        links,
+                        "tenants",
+                        List.of(Map.of("name", SMALL_TENANT, "max_cores", 2))));
+        Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), Map.of("folders", folders));
     }
 
     void tollgate(Object... arguments) {
@@ -97,13 +141,54 @@ final class Estate {
             settings.put(
                     "spark.tollgate.site." + site + ".scratch", scratch(site).toString());
         }
-        for (Lake.Folder folder : lake.folders()) {
+        for (Lake.Folder folder : tables) {
             settings.put(
                     "spark.tollgate.folder." + folder.name() + ".path",
                     folder.path().toString());
             settings.put("spark.tollgate.folder." + folder.name() + ".sites", String.join(",", folder.sites()));
         }
+        if (secure != null) {
+            settings.putAll(secure.settings());
+        }
         return settings;
+    }
+
+    /** Reserves cores for that tenant, and returns the query's ID. */
+    String hold(String tenant, String site, int cores) throws Exception {
+        String id = "other-" + UUID.randomUUID() + "@" + Lake.HOME;
+        Map<String, ?> query = Map.of(
+                "tenant",
+                tenant,
+                "duration_s",
+                600,
+                "lease_s",
+                600,
+                "max_wait_s",
+                60,
+                "value",
+                1e6,
+                "compute_sites",
+                List.of(site),
+                "inputs",
+                List.of(Map.of("sites", List.of(site), "gb", 0, "cores", cores)));
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(url("agent", Lake.HOME) + "/v1/queries/" + id + "?timeout_s=60"))
+                .PUT(HttpRequest.BodyPublishers.ofString(Processes.JSON.writeValueAsString(query)))
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
+        String record = HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.ofString())
+                .body();
+        if (!Processes.JSON.readTree(record).path("may_run").asBoolean()) {
+            throw new IllegalStateException("The cores were not reserved: " + record);
+        }
+        return id;
+    }
+
+    boolean hasWaiting() throws IOException {
+        return !get(url("agent", Lake.HOME) + "/v1/queries?state=waiting")
+                .get("queries")
+                .isEmpty();
     }
 
     Path scratch(String site) {
@@ -114,6 +199,13 @@ final class Estate {
     void kill(String roles, String sites) throws IOException {
         nodes(roles, sites)
                 .forEach(node -> ProcessHandle.of(node.get("pid").asLong()).ifPresent(ProcessHandle::destroyForcibly));
+    }
+
+    /** Stops that site's relay, until the result is closed. */
+    AutoCloseable freezeRelay(String site) throws IOException {
+        String pid = nodes("relay", site).get(0).get("pid").asText();
+        Processes.run("bash", "-c", "kill -STOP " + pid);
+        return () -> Processes.run("bash", "-c", "kill -CONT " + pid);
     }
 
     /** The cell's whole history. */
@@ -170,8 +262,8 @@ final class Estate {
         return nodes;
     }
 
-    private static JsonNode get(String url) throws IOException {
-        try (InputStream body = URI.create(url).toURL().openStream()) {
+    private JsonNode get(String url) throws IOException {
+        try (InputStream body = secure == null ? URI.create(url).toURL().openStream() : secure.get(url)) {
             return Processes.JSON.readTree(body);
         }
     }

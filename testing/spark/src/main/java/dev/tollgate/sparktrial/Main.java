@@ -3,12 +3,28 @@ package dev.tollgate.sparktrial;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 
 /** What testing/spark/run starts, with the repository's folder and a mode. */
 public final class Main {
-    private static final List<String> MODES =
-            List.of("demo", "short", "corners", "faults", "overhead", "sizes", "overload");
+    private static final List<String> MODES = List.of(
+            "demo",
+            "demo-short",
+            "corners",
+            "faults",
+            "overhead",
+            "sizes",
+            "overload",
+            "compare",
+            "compare-short",
+            "scheduling",
+            "stages",
+            "leases",
+            "sessions",
+            "thrift",
+            "safety",
+            "delta");
     private static final double GBPS = 0.1;
     private static final int RTT_MS = 20;
 
@@ -40,7 +56,28 @@ public final class Main {
         switch (mode) {
             case "demo" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
             case "corners" -> new Corners(new Trial(processes, checks, GBPS, RTT_MS)).run();
+            case "safety" -> new Safety(new Trial(processes, checks, GBPS, RTT_MS)).run();
+            case "delta" -> new DeltaTables(new Trial(processes, checks, 100, 0)).run();
             case "faults" -> new Faults(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "compare" -> new Comparison(processes, checks, Comparison.Scope.fromEnvironment()).run();
+            case "compare-short" -> new Comparison(processes, checks, Comparison.Scope.SHORT).run();
+            case "scheduling" -> new Scheduling(new Trial(processes, checks, 100, 0)).run();
+            case "stages" -> {
+                Trial trial = new Trial(processes, checks, 100, 0);
+                new Stages(trial, trial.untimed(FaultyFileSystem.SETTINGS)).run(false);
+            }
+            case "leases" -> {
+                Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);
+                Analyst analyst = trial.untimed(FaultyFileSystem.SETTINGS);
+                new Layouts(trial, analyst).run();
+                new Leases(trial, analyst).run();
+                new Hub(trial, analyst).run();
+            }
+            case "sessions" -> new Sessions(new Trial(processes, checks, 100, 0)).run();
+            case "thrift" -> {
+                Path distribution = Path.of(Objects.requireNonNull(System.getenv("SPARK_HOME"), "Set SPARK_HOME."));
+                new Thrift(new Trial(processes, checks, 100, 0), distribution).run();
+            }
             case "overhead" -> new Overhead(new Trial(processes, checks, 100, 0)).run();
             case "sizes" -> new SizeErrors(new Trial(processes, checks, 100, 0)).run();
             // The kernel's links have no delay, so the emulated ones get next to none.

@@ -18,6 +18,12 @@ import org.apache.spark.launcher.JavaModuleOptions;
 final class Processes {
     static final ObjectMapper JSON = new ObjectMapper();
 
+    /** Spark generates new code for each statement, so a trial that times nothing gains little from the second compiler. */
+    private static final String QUICK_START = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=400m";
+
+    static final Map<String, String> UNTIMED =
+            Map.of("spark.driver.extraJavaOptions", QUICK_START, "spark.executor.extraJavaOptions", QUICK_START);
+
     final Path home;
     final Path folder;
     private final List<Runnable> endings = new CopyOnWriteArrayList<>();
@@ -92,10 +98,19 @@ final class Processes {
     }
 
     static void await(String what, Callable<Boolean> condition) throws Exception {
-        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(120);
+        await(what, 2, condition);
+    }
+
+    /** For processes that are starting, which on a busy machine can take minutes. */
+    static void awaitStart(String what, Callable<Boolean> condition) throws Exception {
+        await(what, 10, condition);
+    }
+
+    private static void await(String what, int minutes, Callable<Boolean> condition) throws Exception {
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(minutes);
         while (!condition.call()) {
             if (System.nanoTime() > deadline) {
-                throw new IllegalStateException("Waited two minutes for " + what);
+                throw new IllegalStateException("Waited " + minutes + " minutes for " + what);
             }
             Thread.sleep(20);
         }

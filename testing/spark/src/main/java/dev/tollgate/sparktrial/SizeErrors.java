@@ -1,6 +1,5 @@
 package dev.tollgate.sparktrial;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,11 +14,10 @@ record SizeErrors(Trial trial) {
                 analyst.rows("SELECT s.status, max(r.seq) FROM shipments s JOIN readings r ON s.id = r.shipment_id"
                         + " WHERE s.day = 8 AND r.day = 8 GROUP BY 1");
             }
-            System.out.println("earlier runs | statements | core-seconds wrong by: median, worst | resized");
+            System.out.println("earlier runs | statements | core-seconds wrong by: median, worst");
             int earlier = 0;
             for (int day : List.of(4, 2, 6, 3, 7, 5)) {
                 List<Double> factors = new ArrayList<>();
-                int resized = 0;
                 for (Statement statement : Statement.all()) {
                     if (statement.text().contains("?")) {
                         String label = "day " + day + " " + statement.name();
@@ -32,28 +30,18 @@ record SizeErrors(Trial trial) {
                         Bill bill = trial.estate.bill(label);
                         double ratio = expectedCoreS(bill) / usedCoreS(bill);
                         factors.add(Math.max(ratio, 1 / ratio));
-                        resized += bill.admissions.stream().anyMatch(SizeErrors::replaces) ? 1 : 0;
                     }
                 }
                 Collections.sort(factors);
                 System.out.printf(
-                        "%12d | %10d | %.2fx, %.2fx | %d%n",
-                        earlier++,
-                        factors.size(),
-                        factors.get(factors.size() / 2),
-                        factors.get(factors.size() - 1),
-                        resized);
+                        "%12d | %10d | %.2fx, %.2fx%n",
+                        earlier++, factors.size(), factors.get(factors.size() / 2), factors.get(factors.size() - 1));
             }
         }
     }
 
-    private static boolean replaces(JsonNode admission) {
-        return admission.at("/query/replaces").isTextual();
-    }
-
     private static double expectedCoreS(Bill bill) {
         return bill.admissions.stream()
-                .filter(admission -> !replaces(admission))
                 .mapToDouble(admission ->
                         admission.at("/query/labels/expected_core_s").asDouble())
                 .sum();

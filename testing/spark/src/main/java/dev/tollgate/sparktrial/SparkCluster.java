@@ -1,8 +1,7 @@
 package dev.tollgate.sparktrial;
 
+import dev.tollgate.ports.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,10 +26,7 @@ final class SparkCluster {
         this.processes = processes;
         this.enter = enter;
         this.subnet = subnet;
-        int port;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
+        int port = Ports.free();
         master = "spark://" + host(Lake.HOME) + ":" + port;
         daemon("master.Master", Lake.HOME, "--port", port);
         for (String site : Lake.SITES) {
@@ -65,23 +61,38 @@ final class SparkCluster {
         Processes.kill(workers.get(site));
     }
 
+    /** As a cloud does before it takes a machine back. */
+    void decommissionWorker(String site) {
+        Processes.run("bash", "-c", "kill -PWR " + workers.get(site).pid());
+    }
+
     /** A driver at the home site. It returns once every site has its executor. */
     Analyst analyst(String name, Lake lake, Map<String, String> more) throws Exception {
+        Analyst analyst = new Analyst(driver(name, Driver.class, more));
+        analyst.awaitExecutors();
+        lake.attach(analyst);
+        return analyst;
+    }
+
+    DriverProcess driver(String name, Class<?> main, Map<String, String> more) throws IOException {
+        return new DriverProcess(processes, name, enter.apply(Lake.HOME), host(Lake.HOME), settings(more), main);
+    }
+
+    /** Those, and what a driver needs in order to use this cluster. */
+    Map<String, String> settings(Map<String, String> more) {
         Map<String, String> settings = new TreeMap<>(more);
         settings.put("spark.master", master);
         settings.put(
                 "spark.executor.extraClassPath", processes.target().resolve("classes") + ":" + processes.extension());
-        settings.put("spark.executor.extraJavaOptions", "-XX:+UseSerialGC");
-        Analyst analyst = new Analyst(processes, name, enter.apply(Lake.HOME), host(Lake.HOME), settings);
-        analyst.awaitExecutors();
-        lake.attach(analyst);
-        return analyst;
+        settings.putIfAbsent("spark.executor.extraJavaOptions", "-XX:+UseSerialGC");
+        return settings;
     }
 
     private Process daemon(String main, String site, Object... more) throws IOException {
         List<Object> arguments = new ArrayList<>(List.of(
                 "-XX:TieredStopAtLevel=1",
                 "-Dspark.master.rest.enabled=false",
+                "-Dspark.decommission.enabled=true",
                 "org.apache.spark.deploy." + main,
                 "--host",
                 host(site),

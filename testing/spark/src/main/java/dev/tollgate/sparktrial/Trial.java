@@ -1,11 +1,13 @@
 package dev.tollgate.sparktrial;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The tables, plain Spark for reference, a Tollgate cluster and a Spark cluster. */
 final class Trial {
+    final Processes processes;
     final Checks checks;
     final Lake lake;
     final Analyst reference;
@@ -13,6 +15,12 @@ final class Trial {
     final SparkCluster spark;
 
     Trial(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
+        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB);
+    }
+
+    /** {@code usdPerGb} has a link for each two sites that it names. */
+    Trial(Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
+        this.processes = processes;
         this.checks = checks;
         System.out.println(
                 "Writing the tables, and starting Tollgate and Spark at " + Lake.SITES + ", in " + processes.folder);
@@ -20,8 +28,15 @@ final class Trial {
         reference = Analyst.reference(processes);
         CompletableFuture<Void> written = CompletableFuture.runAsync(() -> lake.generate(reference));
         spark = new SparkCluster(processes);
-        estate = new Estate(processes, lake, gbps, rttMs);
         written.join();
+        estate = new Estate(processes, lake, gbps, rttMs, usdPerGb);
+    }
+
+    /** A driver with the extension, which starts on less processor time and runs more slowly. */
+    Analyst untimed(Map<String, String> more) throws Exception {
+        Map<String, String> settings = new HashMap<>(Processes.UNTIMED);
+        settings.putAll(more);
+        return placed(settings);
     }
 
     /** A driver with the extension. */

@@ -1,0 +1,43 @@
+package dev.tollgate.spark;
+
+import dev.tollgate.spark.write.DroppedTable;
+import java.util.List;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.SparkPlan;
+import scala.runtime.BoxedUnit;
+
+/** What the extension adds to Spark's planning. */
+final class Rules {
+    /** Each of these would change a plan, or move data, after it has been placed. */
+    private static final List<String> SWITCHED_OFF = List.of(
+            "spark.sql.adaptive.enabled",
+            "spark.sql.optimizer.dynamicPartitionPruning.enabled",
+            "spark.sql.optimizer.runtime.bloomFilter.enabled",
+            "spark.sql.sources.bucketing.enabled");
+
+    private Rules() {}
+
+    static void addTo(SparkSessionExtensions extensions) {
+        // It runs before each plan is optimized, so a SET cannot undo it.
+        extensions.injectPlanNormalizationRule(session -> new Rule<LogicalPlan>() {
+            @Override
+            public LogicalPlan apply(LogicalPlan plan) {
+                SWITCHED_OFF.forEach(key -> session.conf().set(key, false));
+                return plan;
+            }
+        });
+        extensions.injectCheckRule(session -> plan -> {
+            DroppedTable.beforeAnyDrop(session, plan);
+            return BoxedUnit.UNIT;
+        });
+        extensions.injectColumnar(session -> new ColumnarRule() {
+            @Override
+            public Rule<SparkPlan> preColumnarTransitions() {
+                return new PlanRule(session);
+            }
+        });
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tollgate.spark.executors;
+
+import dev.tollgate.spark.PlacementException;
+import java.util.Properties;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskFailedReason;
+import org.apache.spark.TaskNotSerializableException;
+import org.apache.spark.scheduler.DirectTaskResult;
+import org.apache.spark.scheduler.Pool;
+import org.apache.spark.scheduler.Schedulable;
+import org.apache.spark.scheduler.SchedulableBuilder;
+import org.apache.spark.scheduler.TaskDescription;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.apache.spark.scheduler.TaskSet;
+import org.apache.spark.scheduler.TaskSetManager;
+import org.apache.spark.util.SystemClock;
+import scala.Enumeration;
+import scala.Option;
+import scala.Tuple3;
+import scala.collection.immutable.Map;
+import scala.collection.mutable.HashMap;
+
+/**
+ * The tasks of one Spark stage, which start only in their job's {@link Slots}. Spark itself takes a task's hosts as a
+ * wish, and cannot limit how many of a job's tasks run at once.
+ */
+public final class HeldTaskSet extends TaskSetManager {
+    private static final String BUILDER = "schedulableBuilder";
+    private static final Tuple3<Option<TaskDescription>, Object, Object> NO_TASK =
+            new Tuple3<>(Option.empty(), false, -1);
+
+    /** Spark hands it each new task set, under the scheduler's lock and before any offer. */
+    private record Builder(
+            TaskSchedulerImpl scheduler,
+            SchedulableBuilder pools,
+            HashMap<Object, HashMap<Object, TaskSetManager>> byStageAndAttempt)
+            implements SchedulableBuilder {
+        @Override
+        public Pool rootPool() {
+            return pools.rootPool();
+        }
+
+        @Override
+        public void buildPools() {
+            pools.buildPools();
+        }
+
+        @Override
+        public void addTaskSetManager(Schedulable plain, Properties job) {
+            if (job == null || !Slots.areNamedIn(job)) {
+                pools.addTaskSetManager(plain, job); // Its job began before the first session did.
+                return;
+            }
+            TaskSet tasks = ((TaskSetManager) plain).taskSet();
+            HeldTaskSet held = new HeldTaskSet(scheduler, tasks);
+            byStageAndAttempt.apply(tasks.stageId()).update(tasks.stageAttemptId(), held);
+            pools.addTaskSetManager(held, job);
+        }
+    }
+
+    private final TaskSchedulerImpl scheduler;
+
+    private HeldTaskSet(TaskSchedulerImpl scheduler, TaskSet tasks) {
+        super(scheduler, tasks, scheduler.maxTaskFailures(), scheduler.healthTrackerOpt(), new SystemClock());
+        this.scheduler = scheduler;
+    }
+
+    /** Spark has no hook for this but a cluster manager of one's own, so it sets a private field. */
+    @SuppressWarnings("unchecked")
+    public static void addTo(SparkContext context) {
+        try {
+            TaskSchedulerImpl scheduler = (TaskSchedulerImpl) context.taskScheduler();
+            synchronized (scheduler) {
+                var pools = (SchedulableBuilder) FieldUtils.readField(scheduler, BUILDER, true);
+                var sets = (HashMap<Object, HashMap<Object, TaskSetManager>>)
+                        FieldUtils.readField(scheduler, "taskSetsByStageIdAndAttempt", true);
+                FieldUtils.writeField(scheduler, BUILDER, new Builder(scheduler, pools, sets), true);
+            }
+        } catch (IllegalAccessException | IllegalArgumentException | ClassCastException unknown) {
+            throw new PlacementException("Tollgate cannot hold this scheduler's tasks to their sites.", unknown);
+        }
+    }
+
+    @Override
+    public Tuple3<Option<TaskDescription>, Object, Object> resourceOffer(
+            String executor,
+            String host,
+            Enumeration.Value locality,
+            int cpus,
+            Map<String, Map<String, Object>> resources)
+            throws TaskNotSerializableException {
+        Slots slots = Slots.usableBy(taskSet().properties()).orElse(null);
+        // A local master calls its one host "localhost".
+        if (slots == null || !(slots.site.has(host) || scheduler.sc().isLocal())) {
+            return NO_TASK;
+        }
+        if (!slots.hasFree()) {
+            return NO_TASK;
+        }
+        var offer = super.resourceOffer(executor, host, locality, cpus, resources);
+        if (offer._1().isDefined()) {
+            slots.take(taskInfos().apply(offer._1().get().taskId()));
+        }
+        return offer;
+    }
+
+    @Override
+    public void handleSuccessfulTask(long task, DirectTaskResult<?> result) {
+        super.handleSuccessfulTask(task, result);
+        offerAgain();
+    }
+
+    @Override
+    public void handleFailedTask(long task, Enumeration.Value state, TaskFailedReason reason) {
+        super.handleFailedTask(task, state, reason);
+        offerAgain();
+    }
+
+    /** Spark made its offer when the task reported, which is before its slot came free. */
+    private void offerAgain() {
+        if (Slots.usableBy(taskSet().properties()).filter(Slots::wereFull).isPresent()) {
+            scheduler.backend().reviveOffers();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tollgate.spark.plan;
+
+import dev.tollgate.spark.PlacementException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.PartitionDirectory;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** The files that one step of a plan reads, after partition pruning. */
+public final class Scan {
+    record File(InternalRow partitionValues, FileStatusWithMetadata status) {
+        long bytes() {
+            return status.getLen();
+        }
+    }
+
+    private record Index(List<File> files, StructType partitionSchema) implements FileIndex {
+        @Override
+        public Seq<Path> rootPaths() {
+            return Scala.seq(List.of());
+        }
+
+        @Override
+        public Seq<PartitionDirectory> listFiles(Seq<Expression> partitionFilters, Seq<Expression> dataFilters) {
+            return Scala.seq(files.stream()
+                    .map(file -> new PartitionDirectory(file.partitionValues(), Scala.seq(List.of(file.status()))))
+                    .toList());
+        }
+
+        @Override
+        public String[] inputFiles() {
+            return files.stream()
+                    .map(file -> file.status().getPath().toString())
+                    .toArray(String[]::new);
+        }
+
+        @Override
+        public void refresh() {}
+
+        @Override
+        public long sizeInBytes() {
+            return files.stream().mapToLong(File::bytes).sum();
+        }
+
+        @Override
+        public String toString() {
+            return files.size() + " files";
+        }
+    }
+
+    final FileSourceScanExec step;
+    boolean keepsPartitions;
+
+    private final List<File> files = new ArrayList<>();
+    private final List<Shard> shards = new ArrayList<>();
+
+    Scan(FileSourceScanExec step, Folders folders) {
+        this.step = step;
+        CollectionConverters.asJava(step.selectedPartitions().filePartitionIterator())
+                .forEachRemaining(partition -> CollectionConverters.asJava(partition.files())
+                        .forEachRemaining(file -> files.add(new File(partition.values(), file))));
+        Map<Folder, List<File>> byFolder = new TreeMap<>(Comparator.comparing(Folder::name));
+        for (File file : files) {
+            byFolder.computeIfAbsent(folders.of(file.status().getPath()), folder -> new ArrayList<>())
+                    .add(file);
+        }
+        byFolder.forEach((folder, own) -> shards.add(new Shard(this, folder, own)));
+        checkVisible(folders, List.copyOf(byFolder.keySet()));
+    }
+
+    /** The table that a path or pattern is part of: all before its first wildcard or partition. */
+    static Path tableOf(Path path) {
+        Path table = path;
+        for (Path above = path; above.getParent() != null; above = above.getParent()) {
+            if (StringUtils.containsAny(above.getName(), "=*?{[")) {
+                table = above.getParent();
+            }
+        }
+        return table;
+    }
+
+    /** Two scans of a self-join can be equal, and each has its own shards. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean is(SparkPlan other) {
+        return step == other;
+    }
+
+    /** Whether the steps above need plain Spark's partitions, which mix the files of several folders. */
+    public boolean keepsPartitions() {
+        return keepsPartitions;
+    }
+
+    /** Spark's own scan, with more options. */
+    public FileSourceScanExec readAll(Map<String, String> options) {
+        return read(files, options);
+    }
+
+    List<Shard> shards() {
+        return shards;
+    }
+
+    FileSourceScanExec read(List<File> chosen, Map<String, String> more) {
+        HadoopFsRelation whole = step.relation();
+        scala.collection.immutable.Map<String, String> options = whole.options();
+        for (Map.Entry<String, String> option : more.entrySet()) {
+            options = options.$plus(new scala.Tuple2<>(option.getKey(), option.getValue()));
+        }
+        HadoopFsRelation relation = new HadoopFsRelation(
+                new Index(chosen, whole.partitionSchema()),
+                whole.partitionSchema(),
+                whole.dataSchema(),
+                Option.empty(),
+                whole.fileFormat(),
+                options,
+                whole.sparkSession());
+        return new FileSourceScanExec(
+                relation,
+                Option.empty(),
+                step.output(),
+                step.requiredSchema(),
+                step.partitionFilters(),
+                Option.empty(),
+                Option.empty(),
+                step.dataFilters(),
+                step.tableIdentifier(),
+                true);
+    }
+
+    /** The root paths are only those that the listing found. The option has the table's own, or the user's pattern. */
+    private void checkVisible(Folders folders, List<Folder> seen) {
+        HadoopFsRelation relation = step.relation();
+        Configuration conf = relation.sparkSession().sparkContext().hadoopConfiguration();
+        Stream<Path> given = Scala.list(relation.options().get("path").toList()).stream()
+                .map(path -> Plans.qualified(new Path(path), conf));
+        try {
+            Stream.concat(given, Scala.list(relation.location().rootPaths()).stream())
+                    .map(Scan::tableOf)
+                    .distinct()
+                    .forEach(table -> folders.checkVisible(table, seen, conf));
+        } catch (PlacementException refusal) {
+            // Spark would keep the short listing after the folder has come back.
+            relation.location().refresh();
+            throw refusal;
+        }
+    }
+}

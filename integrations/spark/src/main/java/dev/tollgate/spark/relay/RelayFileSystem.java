@@ -1,0 +1,167 @@
+package dev.tollgate.spark.relay;
+
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.settings.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumFileSystem;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
+import org.jspecify.annotations.Nullable;
+
+/** Reads folders through a relay. It stands in for their own file system in one scan, so files keep their names. */
+public final class RelayFileSystem extends FileSystem {
+    private static final String FOLDER = "tollgate.folder.";
+    private static final String URL = "tollgate.url.";
+    private static final String TOKEN_FILE = "tollgate.token-file";
+    private static final String CA_FILE = "tollgate.ca-file";
+
+    private static final String CHECKSUMS = "tollgate.checksums.";
+    private static final int FILES_KEPT = 1000;
+
+    private record Opened(RemoteFile file, @Nullable Checksums checksums) {}
+
+    /** By URL, which names the query. Parquet opens each file several times, and must get one version of it. */
+    private static final Map<String, Opened> OPENED = new ConcurrentHashMap<>();
+
+    private URI uri = URI.create("file:///");
+
+    /** The options of such a scan. It verifies checksums where the folder's own file system would. */
+    public static Map<String, String> options(Map<Folder, RelayClient> relays, Configuration conf) {
+        Map<String, String> options = new HashMap<>();
+        List<Folder> innermostFirst = relays.keySet().stream()
+                .sorted(Comparator.comparing(folder -> -folder.path().length()))
+                .toList();
+        relays.forEach((folder, relay) -> {
+            String scheme = folder.path().substring(0, folder.path().indexOf(':'));
+            options.put("fs." + scheme + ".impl", RelayFileSystem.class.getName());
+            options.put("fs." + scheme + ".impl.disable.cache", "true");
+            FileSystem own = Failable.get(() -> new Path(folder.path()).getFileSystem(conf));
+            options.put(CHECKSUMS + scheme, Boolean.toString(own instanceof ChecksumFileSystem));
+            options.put(FOLDER + innermostFirst.indexOf(folder), folder.path());
+            options.put(URL + innermostFirst.indexOf(folder), relay.url());
+            options.compute(TOKEN_FILE, (key, none) -> relay.credentials().tokenFile());
+            options.compute(CA_FILE, (key, none) -> relay.credentials().caFile());
+        });
+        return options;
+    }
+
+    @Override
+    public void initialize(URI name, Configuration conf) throws IOException {
+        super.initialize(name, conf);
+        setConf(conf);
+        uri = name.resolve("/");
+    }
+
+    @Override
+    public URI getUri() {
+        return uri;
+    }
+
+    @Override
+    public FSDataInputStream open(Path file, int bufferSize) throws IOException {
+        Opened opened = opened(file);
+        return new FSDataInputStream(new RelayInputStream(opened.file(), opened.checksums()));
+    }
+
+    @Override
+    public FileStatus getFileStatus(Path file) throws IOException {
+        long length = opened(file).file().length();
+        return new FileStatus(length, false, 1, getDefaultBlockSize(file), ListedFilesRdd.modifiedMs(file), file);
+    }
+
+    @Override
+    public Path getWorkingDirectory() {
+        return new Path(uri);
+    }
+
+    @Override
+    public void setWorkingDirectory(Path folder) {}
+
+    @Override
+    public FileStatus[] listStatus(Path folder) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public FSDataOutputStream create(
+            Path file,
+            FsPermission permission,
+            boolean overwrite,
+            int buffer,
+            short copies,
+            long block,
+            Progressable progress)
+            throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public FSDataOutputStream append(Path file, int buffer, Progressable progress) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public boolean rename(Path from, Path to) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public boolean delete(Path file, boolean recursive) throws IOException {
+        throw onlyReads();
+    }
+
+    @Override
+    public boolean mkdirs(Path folder, FsPermission permission) throws IOException {
+        throw onlyReads();
+    }
+
+    private Opened opened(Path file) throws IOException {
+        try {
+            RelayClient relay = relay(file);
+            Opened opened = OPENED.get(relay.url());
+            if (opened == null) {
+                Path sums = new Path(file.getParent(), new Path(null, null, "./." + file.getName() + ".crc"));
+                opened = new Opened(
+                        relay.open(),
+                        getConf().getBoolean(CHECKSUMS + uri.getScheme(), false) ? Checksums.at(relay(sums)) : null);
+                if (OPENED.size() > FILES_KEPT) {
+                    OPENED.clear();
+                }
+                OPENED.put(relay.url(), opened);
+            }
+            return opened;
+        } catch (IOException fault) {
+            throw RelayFault.failTask(fault);
+        }
+    }
+
+    private RelayClient relay(Path file) throws IOException {
+        Configuration conf = getConf();
+        String path = Folder.normal(file);
+        for (int i = 0; conf.getRaw(FOLDER + i) != null; i++) {
+            String folder = conf.getRaw(FOLDER + i);
+            if (path.startsWith(folder)) {
+                return new RelayClient(conf.getRaw(URL + i), new Credentials(conf.get(TOKEN_FILE), conf.get(CA_FILE)))
+                        .at(path.substring(folder.length(), path.length() - 1));
+            }
+        }
+        throw new IOException(file + " is outside the scan's folders, so it has no admitted route.");
+    }
+
+    private static IOException onlyReads() {
+        return new IOException("A relay only reads files.");
+    }
+}

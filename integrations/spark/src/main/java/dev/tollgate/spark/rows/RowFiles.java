@@ -1,0 +1,172 @@
+package dev.tollgate.spark.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import net.jpountz.lz4.LZ4BlockInputStream;
+import net.jpountz.lz4.LZ4BlockOutputStream;
+import org.apache.commons.io.output.CountingOutputStream;
+import org.apache.spark.InterruptibleIterator;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.TaskCompletionListener;
+import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Rows between two steps of a query. A file has a segment for each partition, with checksums and an end mark, so damage
+ * fails the query.
+ */
+public final class RowFiles {
+    private static final int END = -1;
+    private static final int BUFFER_BYTES = 4096;
+
+    /** One partition. If it has no rows it has no bytes, and its file need not exist. */
+    public record Segment(String file, long offset, long bytes) implements Serializable {}
+
+    private RowFiles() {}
+
+    /** Returns the length of each segment. */
+    public static List<Long> write(Iterator<Iterator<InternalRow>> partitions, StructType schema, Path file)
+            throws IOException {
+        Files.createDirectories(file.getParent());
+        UnsafeProjection toUnsafe = UnsafeProjection.create(schema);
+        byte[] buffer = new byte[BUFFER_BYTES];
+        List<Long> lengths = new ArrayList<>();
+        try (var whole = new CountingOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+            while (partitions.hasNext()) {
+                Iterator<InternalRow> rows = partitions.next();
+                if (rows.hasNext()) {
+                    LZ4BlockOutputStream segment = new LZ4BlockOutputStream(whole);
+                    DataOutputStream out = new DataOutputStream(segment);
+                    while (rows.hasNext()) {
+                        InternalRow row = rows.next();
+                        UnsafeRow unsafe = row instanceof UnsafeRow already ? already : toUnsafe.apply(row);
+                        out.writeInt(unsafe.getSizeInBytes());
+                        unsafe.writeToStream(out, buffer);
+                    }
+                    out.writeInt(END);
+                    segment.finish();
+                }
+                lengths.add(whole.resetByteCount());
+            }
+        }
+        return lengths;
+    }
+
+    /** The segments of a file to which {@link #write} gave those lengths. */
+    public static List<Segment> segments(Path file, List<Long> lengths) {
+        List<Segment> segments = new ArrayList<>();
+        long offset = 0;
+        for (long bytes : lengths) {
+            segments.add(new Segment(file.toString(), offset, bytes));
+            offset += bytes;
+        }
+        return segments;
+    }
+
+    /** The rows of several segments, in order. */
+    public static final class Reader implements Iterator<InternalRow>, AutoCloseable {
+        private final Iterator<Segment> segments;
+        private final int columns;
+        private @Nullable DataInputStream in;
+        private @Nullable UnsafeRow next;
+
+        public Reader(List<Segment> segments, int columns) {
+            this.segments =
+                    segments.stream().filter(segment -> segment.bytes() > 0).iterator();
+            this.columns = columns;
+        }
+
+        @Override
+        public boolean hasNext() {
+            try {
+                while (next == null && (in != null || segments.hasNext())) {
+                    if (in == null) {
+                        in = open(segments.next());
+                    }
+                    advance(in);
+                }
+                return next != null;
+            } catch (IOException fault) {
+                throw new UncheckedIOException(fault);
+            }
+        }
+
+        @Override
+        public InternalRow next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            UnsafeRow row = requireNonNull(next);
+            next = null;
+            return row;
+        }
+
+        @Override
+        public void close() {
+            try {
+                if (in != null) {
+                    in.close();
+                }
+                in = null;
+            } catch (IOException fault) {
+                throw new UncheckedIOException(fault);
+            }
+        }
+
+        private static DataInputStream open(Segment segment) throws IOException {
+            var channel = Files.newByteChannel(Path.of(segment.file())).position(segment.offset());
+            return new DataInputStream(
+                    new LZ4BlockInputStream(new BufferedInputStream(Channels.newInputStream(channel))));
+        }
+
+        private void advance(DataInputStream from) throws IOException {
+            int size = from.readInt();
+            if (size == END) {
+                close();
+                return;
+            }
+            byte[] bytes = new byte[size];
+            from.readFully(bytes);
+            next = new UnsafeRow(columns);
+            next.pointTo(bytes, size);
+        }
+    }
+
+    /** A partition for each segment. A task that is killed stops at its next row. */
+    public static RDD<InternalRow> rdd(SparkContext spark, List<Segment> segments, int columns) {
+        JavaSparkContext context = new JavaSparkContext(spark);
+        if (segments.isEmpty()) {
+            return context.<InternalRow>emptyRDD().rdd();
+        }
+        return context.parallelize(segments, segments.size())
+                .<InternalRow>flatMap(segment -> {
+                    Reader rows = new Reader(List.of(segment), columns);
+                    TaskContext task = TaskContext.get();
+                    task.addTaskCompletionListener((TaskCompletionListener) done -> rows.close());
+                    return CollectionConverters.asJava(
+                            new InterruptibleIterator<>(task, CollectionConverters.asScala(rows)));
+                })
+                .rdd();
+    }
+}

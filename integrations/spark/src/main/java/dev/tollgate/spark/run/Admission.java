@@ -1,0 +1,183 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.client.BlockingClient;
+import dev.tollgate.client.Reservation;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.settings.Caller;
+import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.spark.settings.Terms;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.spark.sql.SparkSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks Tollgate for each of a statement's stages. The first may be refused, and the others wait their turn. */
+final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+    /** A later stage's waits. The first is short, since only a rejection says that a site is down. The last repeats. */
+    private static final List<Double> WAITS_S = List.of(5.0, 30.0, 300.0);
+
+    /** A cluster whose line is full rejects at once, whatever the wait. */
+    private static final Duration BETWEEN_ASKS = Duration.ofMillis(200);
+
+    /** Each try lasts the client's patience, so this is about five minutes. */
+    private static final int TRIES_IN_AN_OUTAGE = 30;
+
+    /** A quote is for the bill alone, so it asks for next to no bandwidth. */
+    private static final double QUOTED_S = 86_400;
+
+    private final Application application;
+    private final Caller caller;
+    private final String statementId = UUID.randomUUID().toString();
+    private int asked;
+    private boolean begun;
+    private double spentUsd;
+
+    Admission(Application application, SparkSession session) {
+        this.application = application;
+        caller = Caller.of(session, application.settings);
+    }
+
+    boolean hasBegun() {
+        return begun;
+    }
+
+    /** Makes calls to Tollgate, during which the statement can be cancelled. */
+    <T> T await(Supplier<T> calls) {
+        try {
+            return Cancellation.during(application.context, () -> throughOutages(calls));
+        } catch (TollgateException fault) {
+            throw new PlacementException(
+                    (fault.status() == 0
+                                    ? "Tollgate cannot be reached, so the query may not run. "
+                                    : "Tollgate answered: ")
+                            + fault.getMessage(),
+                    fault);
+        } catch (InvalidInputException fault) {
+            throw new PlacementException("Tollgate cannot take the query: " + fault.getMessage(), fault);
+        }
+    }
+
+    /** Between two stages a statement holds nothing, so it can wait for a cluster that is down or too busy to answer. */
+    private <T> T throughOutages(Supplier<T> calls) {
+        for (int tries = 1; ; tries++) {
+            try {
+                return calls.get();
+            } catch (TollgateException fault) {
+                if (fault.status() != 0
+                        || !begun
+                        || tries == TRIES_IN_AN_OUTAGE
+                        || Thread.currentThread().isInterrupted()) {
+                    throw fault;
+                }
+                LOG.warn("Statement {} waits for Tollgate: {}", statementId, fault.getMessage());
+            }
+        }
+    }
+
+    /** Refuses now what a later stage would be refused for its bill. */
+    void checkBill(List<Demand> all) {
+        double usd = spentUsd;
+        for (Demand demand : all) {
+            Decision quote = BlockingClient.await(application.client.quote(query(demand.request(), QUOTED_S, 0, usd)));
+            if (quote instanceof Decision.Admission yes) {
+                usd += yes.placement().usd();
+            } else if (quote instanceof Decision.Rejection no
+                    && no.reason().equals(Reasons.OVER_BUDGET)
+                    && !no.retryable()) {
+                throw new PlacementException(refused(no) + ")");
+            }
+        }
+    }
+
+    /**
+     * Returns an admission or a rejection.
+     *
+     * @param rejections those that this stage has had
+     */
+    Reservation ask(Request request, int rejections) {
+        if (rejections > 1) {
+            LockSupport.parkNanos(BETWEEN_ASKS.toNanos());
+        }
+        Query query = query(request, request.durationS(), waitS(rejections), spentUsd);
+        Reservation answer;
+        try {
+            answer = BlockingClient.await(application.client.reserveShared(query));
+        } catch (TollgateException fault) {
+            if (fault.status() == 0) {
+                var unused = application.client.cancel(query.id()); // It may have been admitted all the same.
+            }
+            throw fault;
+        }
+        if (answer.record().decision() instanceof Decision.Admission yes) {
+            begun = true;
+            spentUsd += yes.placement().usd();
+            LOG.info(
+                    "{} runs with {} for ${}",
+                    answer.id(),
+                    yes.placement().reserved(),
+                    yes.placement().usd());
+        }
+        return answer;
+    }
+
+    private double waitS(int rejections) {
+        return begun
+                ? WAITS_S.get(Math.min(rejections, WAITS_S.size() - 1))
+                : caller.terms().maxWaitS();
+    }
+
+    /** Whether the stage should ask again. A site that stays silent through two waits is taken for lost. */
+    boolean waitsOut(Decision.Rejection no, int rejections) {
+        return begun && no.retryable() && (rejections == 0 || !no.reason().equals(Reasons.UNREACHABLE));
+    }
+
+    /** Whether a smaller one might be admitted, as under a quota or beside another tenant's guarantee. */
+    static boolean isTooLarge(Decision.Rejection no) {
+        return no.reason().equals(Reasons.NEVER_FITS) || (no.reason().equals(Reasons.OVER_QUOTA) && !no.retryable());
+    }
+
+    PlacementException refusal(Decision.Rejection no) {
+        return new PlacementException(refused(no) + "; tollgate explain " + no.id() + ")");
+    }
+
+    private String refused(Decision.Rejection no) {
+        return "Tollgate did not admit " + (begun ? "the rest of " : "") + "the query. " + no.message() + " ("
+                + no.reason();
+    }
+
+    private Query query(Request request, double durationS, double waitS, double usdBefore) {
+        Settings settings = application.settings;
+        Terms terms = caller.terms();
+        Map<String, String> labels = new HashMap<>(Map.of("engine", "spark"));
+        labels.put("expected_core_s", String.format(Locale.ROOT, "%.3f", request.expectedCoreS()));
+        labels.compute("job", (key, none) -> terms.job());
+        String suffix = BlockingClient.await(application.client.idSuffix(settings.home()));
+        return new Query(
+                caller.idPrefix() + "spark-" + statementId + "." + ++asked + suffix,
+                durationS,
+                terms.value(),
+                caller.tenant(),
+                labels,
+                settings.home(),
+                waitS,
+                terms.maxUsd() == null ? null : Math.max(0, terms.maxUsd() - usdBefore),
+                settings.leaseS(),
+                List.copyOf(request.computeSites()),
+                false,
+                request.inputs());
+    }
+}

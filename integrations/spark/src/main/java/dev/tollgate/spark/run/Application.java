@@ -1,0 +1,160 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.client.BlockingClient;
+import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Topology;
+import dev.tollgate.sizing.Sizes;
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.executors.Executors;
+import dev.tollgate.spark.executors.Threads;
+import dev.tollgate.spark.plan.ColumnShares;
+import dev.tollgate.spark.relay.RelayClient;
+import dev.tollgate.spark.settings.Credentials;
+import dev.tollgate.spark.settings.Settings;
+import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerApplicationEnd;
+import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
+
+/** What all the queries of one Spark application share. */
+public final class Application extends SparkListener {
+    private static final Map<SparkContext, Application> RUNNING = new ConcurrentHashMap<>();
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    /** An analyst waits this long to hear that Tollgate is down. It outlasts an election. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration TOPOLOGY_AGE = Duration.ofMinutes(1);
+
+    final SparkContext context;
+    public final Settings settings;
+    final TollgateClient client;
+    public final Executors executors;
+    final ScratchOwner scratchOwner;
+    final Sizes sizes;
+    final ColumnShares columnShares;
+
+    private final Map<Runnable, CompletableFuture<?>> releases = new ConcurrentHashMap<>();
+    private final Map<String, Queue<String>> dueForDeletion = new ConcurrentHashMap<>();
+    private @Nullable Topology topology;
+    private long topologyNanos;
+
+    private Application(SparkContext context) {
+        this.context = context;
+        settings = Settings.of(context.conf());
+        Credentials credentials = settings.credentials();
+        Path scratch = Path.of(settings.site(settings.home()).scratch());
+        try {
+            Files.createDirectories(scratch);
+            client = TollgateClient.connect(ClientOptions.of(settings.urls())
+                    .withToken(credentials.token())
+                    .withAuthority(credentials.caFile() == null ? null : Path.of(credentials.caFile()))
+                    .withPatience(PATIENCE));
+        } catch (IOException fault) {
+            throw new PlacementException("Tollgate's extension cannot start: " + fault, fault);
+        }
+        columnShares = new ColumnShares(context.hadoopConfiguration());
+        sizes = new Sizes(scratch.resolve("learned-sizes"));
+        executors = new Executors(context, settings);
+        scratchOwner = ScratchOwner.of(context.conf());
+        context.addSparkListener(this);
+    }
+
+    public static Application of(SparkSession session) {
+        return of(session.sparkContext());
+    }
+
+    public static Application of(SparkContext context) {
+        return RUNNING.computeIfAbsent(context, Application::new);
+    }
+
+    /** The scratch folders at that site whose statements have ended. */
+    Queue<String> dueForDeletion(String site) {
+        return dueForDeletion.computeIfAbsent(site, name -> new ConcurrentLinkedQueue<>());
+    }
+
+    RelayClient relay(String site) {
+        return new RelayClient(settings.site(site).relay(), settings.credentials());
+    }
+
+    /** With those that have no Spark. */
+    List<String> allSites() {
+        return topology().sites().stream().map(site -> site.name()).toList();
+    }
+
+    /** Of the links at the sites that Spark uses. */
+    double narrowestGbps() {
+        return topology().links().stream()
+                .filter(link -> settings.sites().containsKey(link.a())
+                        || settings.sites().containsKey(link.b()))
+                .mapToDouble(Link::gbps)
+                .filter(gbps -> gbps > 0)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** For each site with executors, the cores that both they and Tollgate have. The driver's is always among them. */
+    Map<String, Integer> awaitCores() {
+        Map<String, Integer> cores = new TreeMap<>(executors.awaitCores());
+        topology().sites().stream()
+                .filter(site -> site.millicores() > 0)
+                .forEach(site -> cores.computeIfPresent(
+                        site.name(), (name, own) -> (int) Math.min(own, site.millicores() / 1000)));
+        return cores;
+    }
+
+    private synchronized Topology topology() {
+        if (topology == null || System.nanoTime() - topologyNanos > TOPOLOGY_AGE.toNanos()) {
+            topology = BlockingClient.await(client.topology()).topology();
+            topologyNanos = System.nanoTime();
+        }
+        return topology;
+    }
+
+    /** Spark's own limit on what is collected, since these rows bypass it. */
+    void checkResultSize(long bytes) {
+        long limit = context.conf().getSizeAsBytes("spark.driver.maxResultSize", "1g");
+        if (limit > 0 && bytes > limit) {
+            throw new PlacementException(
+                    "The result has " + bytes + " bytes, more than spark.driver.maxResultSize. Write it to a table.");
+        }
+    }
+
+    static void whenUnreachable(Object reader, Runnable cleanUp) {
+        CLEANER.register(reader, cleanUp);
+    }
+
+    /** The analyst does not wait for a release, but the application's end does. */
+    void inBackground(Runnable release) {
+        CompletableFuture<?> done = CompletableFuture.runAsync(release, Threads::start);
+        releases.put(release, done);
+        var unused = done.whenComplete((nothing, fault) -> releases.remove(release));
+    }
+
+    @Override
+    public void onApplicationEnd(SparkListenerApplicationEnd end) {
+        CompletableFuture.allOf(releases.values().toArray(CompletableFuture[]::new))
+                .handle((nothing, fault) -> true)
+                .completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .join();
+        scratchOwner.deleteAll(settings.site(settings.home()).scratch());
+        RUNNING.remove(context);
+        client.close();
+    }
+}

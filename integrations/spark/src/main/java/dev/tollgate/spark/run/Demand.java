@@ -1,0 +1,183 @@
+package dev.tollgate.spark.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one stage asks of Tollgate: the inputs of works to run, or of outputs to fetch, and a planned time. */
+final class Demand {
+    /** Anything smaller is declared as this, so that a few more rows need no stage of their own. */
+    private static final double LEAST_GB = 8e-6;
+
+    /** Spark's own steps around the smallest job. */
+    private static final double LEAST_DURATION_S = 0.5;
+
+    private static final String HOME_GROUP = "home";
+
+    /**
+     * One work's inputs, by their places in the query.
+     *
+     * @param first that of its first shard, which has its cores and its output, or -1 if it has run. The other
+     *     shards follow it.
+     * @param broadcasts those that bring each feed's rows from the driver's site
+     * @param outputs for a work that has run, the one that fetches its output from each site
+     */
+    record Inputs(int first, Map<Fragment, Integer> broadcasts, Map<String, Integer> outputs) {}
+
+    final List<Input> inputs = new ArrayList<>();
+
+    private final Estimates estimates;
+    private final double margin;
+    private final boolean quoted;
+    private final String home;
+    private final Map<Work, Inputs> byWork = new LinkedHashMap<>();
+    private final Map<String, Double> crossingGb = new HashMap<>();
+    private double computeS;
+    private double expectedCoreS;
+
+    private Demand(Estimates estimates, double margin, boolean quoted) {
+        this.estimates = estimates;
+        this.margin = margin;
+        this.quoted = quoted;
+        home = estimates.home;
+    }
+
+    /** Of as many of the works as one query can name. Each size is declared as {@code margin} times its estimate. */
+    static Demand of(List<Work> works, Estimates estimates, double margin) {
+        return new Demand(estimates, margin, false).with(works);
+    }
+
+    /** For the bill alone. It has no cores, and has the large outputs too, which later stages will fetch. */
+    static Demand toQuote(List<Work> works, Estimates estimates, double margin) {
+        return new Demand(estimates, margin, true).with(works);
+    }
+
+    Set<Work> works() {
+        return byWork.keySet();
+    }
+
+    Inputs of(Work work) {
+        return requireNonNull(byWork.get(work));
+    }
+
+    /** A task does not compute while it waits for bytes, so the two times add up. */
+    Request request() {
+        double busiestLinkGb = crossingGb.values().stream().max(Double::compare).orElse(0.0);
+        double durationS = Math.max(LEAST_DURATION_S, computeS + estimates.limits.secondsFor(busiestLinkGb));
+        return new Request(inputs, estimates.limits.sites(), durationS, expectedCoreS);
+    }
+
+    /** A result's route can cross a site that has lost only its relay. */
+    boolean avoidsLost(List<String> route) {
+        return route.equals(estimates.living(route));
+    }
+
+    boolean crossesSites() {
+        return !crossingGb.isEmpty();
+    }
+
+    int cores() {
+        return (int) inputs.stream().mapToDouble(Input::cores).sum();
+    }
+
+    private Demand with(List<Work> works) {
+        for (Work work : works) {
+            int most = 1
+                    + (work.made == null
+                            ? work.shards().size() + work.broadcasts().size()
+                            : work.gbAbroad(home).size());
+            if (!inputs.isEmpty() && inputs.size() + most > Query.MAX_INPUTS) {
+                break;
+            }
+            byWork.put(work, work.made == null ? addToRun(work) : addToFetch(work));
+        }
+        return this;
+    }
+
+    private Inputs addToRun(Work work) {
+        Estimates.Run run = estimates.of(work);
+        boolean withOutput = quoted || run.makesLittle();
+        computeS = Math.max(computeS, run.coreS() / run.cores());
+        expectedCoreS += run.coreS();
+        run.readGb().forEach(this::cross);
+        if (withOutput && !run.site().equals(home)) {
+            cross(run.site(), run.outputGb());
+        }
+        int first = inputs.size();
+        int cores = quoted ? 0 : run.cores();
+        if (work.shards().isEmpty()) {
+            add("final steps", List.of(home), 0, cores, null, List.of(home));
+            return new Inputs(first, Map.of(), Map.of());
+        }
+        // Tollgate cannot weigh an output that it is not told of.
+        boolean atHome = work.staysAtHome()
+                || (!withOutput && run.site().equals(home) && work.part.steps().allows(home));
+        List<String> only = atHome ? List.of(home) : work.part.steps().sites();
+        String group = work.shards().size() + work.broadcasts().size() > 1 || only != null ? "join-" + first : null;
+        for (Shard shard : work.shards()) {
+            boolean leads = inputs.size() == first;
+            inputs.add(new Input(
+                    shard.folder().name() + "#" + inputs.size(),
+                    estimates.copies(shard.folder()),
+                    declared(estimates.readGb(shard)),
+                    leads ? cores : 0,
+                    leads && withOutput ? declared(run.outputGb()) : 0,
+                    work.fragment.kind == Fragment.Kind.SPLIT && run.cores() > 1 && shard.canSplit(),
+                    group,
+                    estimates.living(shard.folder().allowedSites())));
+        }
+        Map<Fragment, Integer> broadcasts = new HashMap<>();
+        for (Fragment feed : work.broadcasts()) {
+            List<String> allowed = estimates.living(feed.output().sites());
+            broadcasts.put(
+                    feed, add("broadcast rows", List.of(home), declared(estimates.madeGb(feed)), 0, group, allowed));
+        }
+        if (only != null) {
+            add("its steps", List.of(home), 0, 0, group, estimates.living(only));
+        }
+        return new Inputs(first, broadcasts, Map.of());
+    }
+
+    /** They are inputs that must go home, since a result's route cannot be kept away from any site. */
+    private Inputs addToFetch(Work work) {
+        if (inputs.stream().noneMatch(input -> HOME_GROUP.equals(input.group()))) {
+            add("gathering point", List.of(home), 0, 0, HOME_GROUP, List.of(home));
+        }
+        List<String> allowed = estimates.living(work.part.output().sites());
+        Map<String, Integer> outputs = new HashMap<>();
+        work.gbAbroad(home).forEach((site, gb) -> {
+            cross(site, gb);
+            outputs.put(site, add("finished output", List.of(site), declared(gb), 0, HOME_GROUP, allowed));
+        });
+        return new Inputs(-1, Map.of(), outputs);
+    }
+
+    private void cross(String site, double gb) {
+        crossingGb.merge(site, gb, Double::sum);
+    }
+
+    private int add(
+            String name,
+            List<String> sites,
+            double gb,
+            int cores,
+            @Nullable String group,
+            @Nullable List<String> allowed) {
+        inputs.add(new Input(name + "#" + inputs.size(), sites, gb, cores, 0, false, group, allowed));
+        return inputs.size() - 1;
+    }
+
+    private double declared(double gb) {
+        return Math.max(LEAST_GB, gb) * margin;
+    }
+}

@@ -1,0 +1,184 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.sizing.Usage;
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Residency;
+import dev.tollgate.spark.plan.Shard;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.execution.CollectLimitExec;
+import org.apache.spark.sql.execution.CollectTailExec;
+import org.apache.spark.sql.execution.LocalLimitExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.TakeOrderedAndProjectExec;
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec;
+import org.apache.spark.sql.execution.window.WindowGroupLimitExec;
+import org.jspecify.annotations.Nullable;
+
+/** What each work that is not done should need, by what is known at one moment. */
+final class Estimates {
+    /** For a shape that has not run: a core works through 50 MB a second. */
+    static final double DEFAULT_CORE_S_PER_GB = 20;
+
+    /** What a new shape is taken to make if it ends in a summary. So little is not worth a stage of its own. */
+    private static final double SUMMARY_GB = 64e-6;
+
+    /** A relay counts each request against the query's allowance, and the smallest file takes four. */
+    private static final long REQUEST_BYTES_PER_FILE = 1200;
+
+    /**
+     * What a work needs in order to run.
+     *
+     * @param site where the fewest bytes would move for it, its output included
+     * @param readGb what it would then read from other sites, by the site at the far end from the driver's
+     */
+    record Run(double coreS, int cores, double outputGb, String site, Map<String, Double> readGb) {
+        boolean makesLittle() {
+            return outputGb <= SUMMARY_GB;
+        }
+    }
+
+    final Limits limits;
+    final String home;
+
+    private final Application application;
+    private final Progress progress;
+    private final Set<String> lost;
+    private final boolean wholeFiles;
+    private final Map<Work, Run> runs = new HashMap<>();
+
+    /** Nothing can be read from the {@code lost} sites. With {@code wholeFiles}, a scan is taken to read all its columns. */
+    Estimates(Statement statement, Limits limits, Set<String> lost, boolean wholeFiles) {
+        this.wholeFiles = wholeFiles;
+        application = statement.application;
+        progress = statement.progress;
+        home = application.settings.home();
+        this.limits = limits;
+        this.lost = lost;
+    }
+
+    Run of(Work work) {
+        Run run = runs.get(work);
+        if (run == null) {
+            run = estimate(work);
+            runs.put(work, run);
+        }
+        return run;
+    }
+
+    /** What it has made, or else is expected to. */
+    double madeGb(Fragment fragment) {
+        return progress.of(fragment).stream()
+                .mapToDouble(work -> work.made == null ? expect(work).movedGb() : work.madeGb())
+                .sum();
+    }
+
+    /** A footer has its columns' least and greatest values, so the driver reads none that may not come to it. */
+    double readGb(Shard shard) {
+        long bytes =
+                Residency.of(shard.folder()).allows(home) ? application.columnShares.bytesRead(shard) : shard.bytes();
+        bytes = wholeFiles ? Math.max(bytes, shard.bytes()) : bytes;
+        return (bytes + REQUEST_BYTES_PER_FILE * shard.files().size()) / 1e9;
+    }
+
+    List<String> copies(Folder folder) {
+        List<String> living =
+                folder.sites().stream().filter(site -> !lost.contains(site)).toList();
+        if (living.isEmpty()) {
+            throw new PlacementException("The query needs " + folder.name() + ", whose only copies are at "
+                    + folder.sites() + ", which is down.");
+        }
+        return living;
+    }
+
+    /** Tollgate does not know of a site that has lost only its relay. A route may cross sites that have no Spark. */
+    @Nullable
+    List<String> living(@Nullable List<String> allowed) {
+        if (lost.isEmpty()) {
+            return allowed;
+        }
+        List<String> sites = allowed == null ? application.allSites() : allowed;
+        return sites.stream().filter(site -> !lost.contains(site)).toList();
+    }
+
+    private Run estimate(Work work) {
+        Usage expected = expect(work);
+        // Each link has the whole planned time for its bytes, so a join must read from all its folders at once.
+        long folders =
+                work.shards().stream()
+                        .collect(Collectors.groupingBy(Shard::scan, Collectors.counting()))
+                        .values()
+                        .stream()
+                        .max(Long::compare)
+                        .orElse(1L);
+        double wanted = Math.max((double) folders, Math.ceil(expected.coreS() / limits.targetS()));
+        Comparator<String> byInput = Comparator.comparingDouble(site -> total(readGb(work, site)));
+        Comparator<String> byAll = Comparator.comparingDouble(
+                site -> total(readGb(work, site)) + (site.equals(home) ? 0 : expected.movedGb()));
+        String site = limits.sites().stream()
+                .filter(candidate -> mayRunAt(work, candidate))
+                .min(byAll.thenComparing(byInput))
+                .orElse(home);
+        int cores = (int) Math.max(1, Math.min(limits.coresOfOneWork(), wanted));
+        return new Run(expected.coreS(), cores, expected.movedGb(), site, readGb(work, site));
+    }
+
+    private boolean mayRunAt(Work work, String site) {
+        return work.staysAtHome()
+                ? site.equals(home)
+                : Stream.of(
+                                Stream.of(work.part.steps()),
+                                work.shards().stream().map(shard -> Residency.of(shard.folder())),
+                                work.broadcasts().stream().map(Fragment::output))
+                        .flatMap(residencies -> residencies)
+                        .allMatch(residency -> residency.allows(site));
+    }
+
+    private Map<String, Double> readGb(Work work, String site) {
+        Map<String, Double> gb = new HashMap<>();
+        for (Shard shard : work.shards()) {
+            List<String> copies = copies(shard.folder());
+            if (!copies.contains(site)) {
+                gb.merge(copies.contains(home) ? site : Collections.min(copies), readGb(shard), Double::sum);
+            }
+        }
+        if (!site.equals(home)) {
+            work.broadcasts().forEach(feed -> gb.merge(site, madeGb(feed), Double::sum));
+        }
+        return gb;
+    }
+
+    /** A new shape is taken to keep all its rows unless it ends in a summary. */
+    private Usage expect(Work work) {
+        SparkPlan plan = work.fragment.plan;
+        Usage learned = application.sizes.estimate(work.fragment.shape, work.inputGb());
+        boolean summary = plan instanceof BaseAggregateExec
+                || plan instanceof LocalLimitExec
+                || plan instanceof WindowGroupLimitExec
+                || plan instanceof TakeOrderedAndProjectExec
+                || plan instanceof CollectLimitExec
+                || plan instanceof CollectTailExec;
+        return learned != null
+                ? learned
+                : new Usage(
+                        work.inputGb() * DEFAULT_CORE_S_PER_GB,
+                        0,
+                        summary
+                                ? SUMMARY_GB
+                                : work.shards().stream()
+                                        .mapToDouble(this::readGb)
+                                        .sum());
+    }
+
+    private static double total(Map<String, Double> gb) {
+        return gb.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+}

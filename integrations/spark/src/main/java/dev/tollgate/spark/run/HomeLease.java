@@ -1,0 +1,159 @@
+package dev.tollgate.spark.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.client.Reservation;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Input;
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.executors.Executors;
+import dev.tollgate.spark.executors.Slots;
+import dev.tollgate.spark.executors.Threads;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.spark.SparkContext$;
+import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
+
+/** Cores at the driver's site, for jobs that are no part of a plan: a write's, and those of an RDD. They stop if it is lost. */
+public final class HomeLease {
+    /** As for a step of a plan. */
+    private static final int PARTS_OF_A_SITE = 4;
+
+    public final int cores;
+
+    private final Application application;
+    private final Lease lease;
+    private final Slots slots;
+    private final String jobTag = "tollgate-" + UUID.randomUUID();
+    private final AtomicBoolean ended = new AtomicBoolean();
+    private volatile @Nullable PlacementException stopped;
+
+    private HomeLease(Application application, Reservation reservation, int cores) {
+        this.application = application;
+        this.cores = cores;
+        lease = new Lease(reservation);
+        slots = new Slots(application.settings.site(application.settings.home()), cores, lease::isHeld);
+        Threads.start(this::watch);
+    }
+
+    /** As a query of its own, for a job that could run that many tasks at once. */
+    public static HomeLease reserve(SparkSession session, int tasks) {
+        Application application = Application.of(session);
+        return reserve(application, new Admission(application, session), tasks);
+    }
+
+    static HomeLease reserve(Application application, Admission admission, int tasks) {
+        AtomicReference<@Nullable HomeLease> admitted = new AtomicReference<>();
+        try {
+            admission.await(() -> {
+                admitted.set(ask(application, admission, tasks));
+                return true;
+            });
+        } catch (Throwable fault) {
+            // The statement can be cancelled just as it is admitted.
+            Optional.ofNullable(admitted.get()).ifPresent(lease -> lease.end(false));
+            throw fault;
+        }
+        return requireNonNull(admitted.get());
+    }
+
+    private static HomeLease ask(Application application, Admission admission, int tasks) {
+        String home = application.settings.home();
+        int most = application.awaitCores().getOrDefault(home, 1) / PARTS_OF_A_SITE;
+        int cores = Math.max(1, Math.min(tasks, most));
+        int rejections = 0;
+        while (true) {
+            Input input = new Input("own tasks#0", List.of(home), 0, cores, 0, false, null, List.of(home));
+            Reservation answer = admission.ask(
+                    new Request(List.of(input), Set.of(home), application.settings.targetS(), 0), rejections);
+            if (!(answer.record().decision() instanceof Decision.Rejection no)) {
+                return new HomeLease(application, answer, cores);
+            }
+            if (Admission.isTooLarge(no) && cores > 1) {
+                cores = (cores + 1) / 2;
+            } else if (!admission.waitsOut(no, rejections++)) {
+                throw admission.refusal(no);
+            }
+        }
+    }
+
+    /** For one job, whose caller then ends the lease. */
+    public void giveTo(Properties job) {
+        slots.giveTo(job);
+        job.merge(
+                SparkContext$.MODULE$.SPARK_JOB_TAGS(),
+                jobTag,
+                (others, own) -> others + SparkContext$.MODULE$.SPARK_JOB_TAGS_SEP() + own);
+    }
+
+    /** Holds the jobs that this thread starts to the lease, and then ends it. */
+    public <T> T run(Supplier<T> jobs) {
+        boolean completed = false;
+        application.context.addJobTag(jobTag);
+        try {
+            T result = slots.during(application.context, jobs);
+            completed = true;
+            return result;
+        } catch (Exception fault) {
+            PlacementException why = stopped;
+            if (why != null) {
+                throw new PlacementException(String.valueOf(why.getMessage()), fault);
+            }
+            throw fault;
+        } finally {
+            application.context.removeJobTag(jobTag);
+            if (!completed && !application.context.isStopped()) {
+                // An interrupted caller leaves its job running.
+                application.context.cancelJobsWithTag(jobTag, "by Tollgate");
+                slots.awaitIdle(); // The caller may start the same work again.
+            }
+            end(completed);
+        }
+    }
+
+    /** Whether it cancelled its jobs itself. */
+    public boolean wasStopped() {
+        return stopped != null;
+    }
+
+    /** It does not wait. Only the first end counts. */
+    public void end(boolean completed) {
+        if (ended.compareAndSet(false, true)) {
+            slots.close();
+            application.inBackground(() -> {
+                slots.awaitIdle();
+                lease.release(completed, () -> null);
+            });
+        }
+    }
+
+    private void watch() {
+        String home = application.settings.home();
+        long seenNanos = System.nanoTime();
+        while (!ended.get() && !application.context.isStopped()) {
+            if (application.executors.hasAnyAt(home)) {
+                seenNanos = System.nanoTime();
+            }
+            PlacementException why = stopped;
+            if (why == null && !lease.isHeld()) {
+                why = lease.loss();
+            } else if (why == null && System.nanoTime() - seenNanos > Executors.WAIT.toNanos()) {
+                why = application.executors.noneAt(home);
+            }
+            if (why != null) {
+                stopped = why;
+                application.context.cancelJobsWithTag(jobTag, "by Tollgate. " + why.getMessage());
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Lease.WATCH_MS));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.client.BlockingClient;
+import dev.tollgate.client.Reservation;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.model.Actual;
+import dev.tollgate.spark.PlacementException;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An admitted reservation, as the jobs that run under it see it. */
+record Lease(Reservation reservation) {
+    static final long WATCH_MS = 100;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Lease.class);
+
+    /** Jobs are cancelled this long before the lease runs out. */
+    private static final Duration STOP_MARGIN = Duration.ofSeconds(1);
+
+    boolean isHeld() {
+        return reservation.remaining().compareTo(STOP_MARGIN) >= 0;
+    }
+
+    void check() {
+        if (!isHeld()) {
+            throw loss();
+        }
+    }
+
+    PlacementException loss() {
+        return new PlacementException("The query was stopped, since it lost its lease " + reservation.id() + ". "
+                + reservation.lost().getNow("Tollgate did not renew it in time."));
+    }
+
+    /** Only the first release counts. */
+    void release(boolean completed, Supplier<@Nullable Actual> used) {
+        try {
+            BlockingClient.await(completed ? reservation.complete(used.get()) : reservation.cancel());
+        } catch (TollgateException fault) {
+            LOG.warn("A reservation was not released, and will expire: {}", fault.getMessage());
+        } finally {
+            reservation.abandon();
+        }
+    }
+}

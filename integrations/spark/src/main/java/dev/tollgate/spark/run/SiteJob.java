@@ -1,0 +1,279 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.executors.Pin;
+import dev.tollgate.spark.executors.PinnedRdd;
+import dev.tollgate.spark.executors.Slots;
+import dev.tollgate.spark.plan.Cutter;
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Scala;
+import dev.tollgate.spark.plan.Scan;
+import dev.tollgate.spark.plan.Shard;
+import dev.tollgate.spark.plan.Steps;
+import dev.tollgate.spark.relay.ListedFilesRdd;
+import dev.tollgate.spark.relay.RelayClient;
+import dev.tollgate.spark.relay.RelayFileSystem;
+import dev.tollgate.spark.rows.FileBroadcastExec;
+import dev.tollgate.spark.rows.OwnContextRdd;
+import dev.tollgate.spark.rows.RowFiles;
+import dev.tollgate.spark.rows.RowsExec;
+import dev.tollgate.spark.rows.SliceRdd;
+import dev.tollgate.spark.rows.TopRows;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.plans.physical.RangePartitioning;
+import org.apache.spark.sql.catalyst.plans.physical.SinglePartition$;
+import org.apache.spark.sql.execution.ApplyColumnarRulesAndInsertTransitions;
+import org.apache.spark.sql.execution.CoalesceExec;
+import org.apache.spark.sql.execution.CollapseCodegenStages;
+import org.apache.spark.sql.execution.CollectLimitExec;
+import org.apache.spark.sql.execution.CollectMetricsExec;
+import org.apache.spark.sql.execution.CollectTailExec;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.ShuffledRowRDD;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.TakeOrderedAndProjectExec;
+import org.apache.spark.sql.execution.UnionExec;
+import org.apache.spark.sql.execution.datasources.FilePartition;
+import org.apache.spark.sql.execution.exchange.BroadcastExchangeExec;
+import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS$;
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.util.LongAccumulator;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.Product2;
+import scala.concurrent.Await;
+import scala.concurrent.duration.Duration;
+
+/**
+ * Runs one site's share of a fragment, one shuffle after another. Every step sees Spark's own partitions. Only at a job's
+ * end are they folded into as many tasks as there are cores, so that number changes no result.
+ */
+final class SiteJob {
+    /**
+     * @param relay the site's own, at the shard's folder
+     * @param slice its partitions that this site reads, or null for all
+     */
+    record Read(Shard shard, RelayClient relay, @Nullable List<FilePartition> slice) {}
+
+    private final Statement statement;
+    private final SparkContext context;
+    private final Scratch scratch;
+    private final Pin pin;
+    private final Fragment fragment;
+    private final List<Read> reads;
+    private final Slots slots;
+    private final LongAccumulator cpuNanos;
+
+    /** To generate a join's code, the driver would read the broadcast rows. */
+    private boolean hidesRowsFromDriver;
+
+    SiteJob(Statement statement, Slots slots, Pin pin, Fragment fragment, List<Read> reads) {
+        this.statement = statement;
+        this.slots = slots;
+        this.pin = pin;
+        this.fragment = fragment;
+        this.reads = reads;
+        context = statement.application.context;
+        scratch = statement.scratch;
+        cpuNanos = context.longAccumulator();
+    }
+
+    /** {@code broadcasts} has the relay that brings each feed's files, unless they are at this site already. */
+    List<Work.Output> run(Map<Fragment, RelayClient> broadcasts) {
+        return slots.during(context, () -> {
+            broadcasts.forEach(
+                    (feed, relay) -> scratch.copy(statement.progress.outputs(feed), relay, pin.withCores(1)));
+            return write(fragment.plan);
+        });
+    }
+
+    double coreS() {
+        return cpuNanos.sum() / 1e9;
+    }
+
+    private List<Work.Output> write(SparkPlan step) {
+        RDD<Iterator<InternalRow>> partitions = new OwnContextRdd<>(rows(step))
+                .toJavaRDD()
+                .mapPartitions(rows -> List.of(rows).iterator())
+                .rdd();
+        return scratch.write(new PinnedRdd<>(partitions, pin, cpuNanos), step.schema(), pin.site());
+    }
+
+    /** Its shuffles have run when it returns. */
+    private RDD<InternalRow> rows(SparkPlan step) {
+        return execute(bind(step));
+    }
+
+    /** Takes the last steps of Spark's own preparation, which a plan inside a {@link PlacedExec} has missed. */
+    private RDD<InternalRow> execute(SparkPlan bound) {
+        SparkPlan plan = new ApplyColumnarRulesAndInsertTransitions(Scala.seq(List.of()), false).apply(bound);
+        return (hidesRowsFromDriver ? plan : new CollapseCodegenStages(new AtomicInteger()).apply(plan)).execute();
+    }
+
+    /** The step with this site's files for its leaves. */
+    private SparkPlan bind(SparkPlan step) {
+        Fragment feed = fragment.feedOf(step);
+        if (step instanceof BroadcastExchangeExec exchange) {
+            hidesRowsFromDriver |= feed == null;
+            List<Work.Output> files = feed == null ? write(exchange.child()) : statement.progress.outputs(feed);
+            return new FileBroadcastExec(
+                    new FileBroadcastExec.Rows(exchange, Scratch.segments(pin.site(), files), scratch.atHome(files)));
+        }
+        if (feed != null) {
+            List<RowFiles.Segment> segments = scratch.atHome(statement.progress.outputs(feed));
+            return RowsExec.of(
+                    step, RowFiles.rdd(context, segments, step.output().size()));
+        }
+        if (step instanceof FileSourceScanExec scan) {
+            return scan(scan);
+        }
+        if (step instanceof ShuffleExchangeExec exchange) {
+            return shuffled(exchange, rows(exchange.child()));
+        }
+        if (step instanceof TakeOrderedAndProjectExec top) {
+            return top(top);
+        }
+        if (step instanceof CollectLimitExec || step instanceof CollectTailExec) {
+            // It would gather several partitions by a shuffle, which loses their order.
+            return Plans.mapChildren(step, child -> RowsExec.regrouped(child, folded(rows(child), 1)));
+        }
+        if (step instanceof CoalesceExec coalesce) {
+            // Spark would group the partitions by their hosts, which are all the same.
+            RDD<InternalRow> rows = rows(coalesce.child());
+            return rows.getNumPartitions() == 0
+                    ? Plans.mapChildren(step, child -> RowsExec.of(child, rows))
+                    : RowsExec.of(step, new PinnedRdd<>(rows, pin.withCores(coalesce.numPartitions())));
+        }
+        if (step instanceof CollectMetricsExec observer) {
+            var bound = new CollectMetricsExec(
+                    observer.name(), observer.metricExpressions(), RowsExec.of(step, rows(observer.child())));
+            statement.observed(bound);
+            return RowsExec.of(step, bound.execute());
+        }
+        if (Steps.mayStartJobs(step)) {
+            return Plans.mapChildren(
+                    step,
+                    child -> child instanceof BroadcastExchangeExec
+                            ? bind(child)
+                            : RowsExec.of(child, folded(rows(child), Integer.MAX_VALUE)));
+        }
+        return Plans.mapChildren(step, this::bind);
+    }
+
+    private SparkPlan scan(FileSourceScanExec step) {
+        List<Read> own =
+                reads.stream().filter(read -> read.shard().scan().is(step)).toList();
+        if (own.isEmpty()) {
+            return RowsExec.of(step, RowFiles.rdd(context, List.of(), 0));
+        }
+        Scan scan = own.get(0).shard().scan();
+        if (scan.keepsPartitions()) {
+            return checked(scan.readAll(options(own)), own);
+        }
+        // A scan for each folder lets different tasks read from different links at once.
+        List<SparkPlan> scans = own.stream().map(this::scan).toList();
+        return scans.size() == 1 ? scans.get(0) : new UnionExec(Scala.seq(scans));
+    }
+
+    private SparkPlan scan(Read read) {
+        SparkPlan scan = checked(read.shard().read(options(List.of(read))), List.of(read));
+        return read.slice() == null ? scan : RowsExec.of(scan, new SliceRdd(execute(scan), read.slice()));
+    }
+
+    /** The scan as it is, if it reads the very files that the driver listed. */
+    private SparkPlan checked(FileSourceScanExec scan, List<Read> together) {
+        boolean atHome = pin.site().name().equals(statement.application.settings.home());
+        if (isLocal(together)
+                && (atHome
+                        || together.stream()
+                                .allMatch(read -> read.shard().folder().sites().size() == 1))) {
+            return scan;
+        }
+        Configuration conf = statement
+                .session
+                .sessionState()
+                .newHadoopConfWithOptions(scan.relation().options());
+        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf));
+    }
+
+    /** One scan has one file system, so if any of its folders is elsewhere, all come through the relay. */
+    private Map<String, String> options(List<Read> together) {
+        Map<Folder, RelayClient> relays = new HashMap<>();
+        together.forEach(read -> relays.put(read.shard().folder(), read.relay()));
+        return isLocal(together) ? Map.of() : RelayFileSystem.options(relays, context.hadoopConfiguration());
+    }
+
+    private boolean isLocal(List<Read> together) {
+        return together.stream()
+                .allMatch(read ->
+                        read.shard().folder().sites().contains(pin.site().name()));
+    }
+
+    private SparkPlan top(TakeOrderedAndProjectExec top) {
+        SparkPlan child = top.child();
+        RDD<InternalRow> rows = rows(child);
+        if (rows.getNumPartitions() > 1) {
+            var gather = new ShuffleExchangeExec(
+                    SinglePartition$.MODULE$, child, ENSURE_REQUIREMENTS$.MODULE$, Option.empty());
+            rows = shuffled(gather, TopRows.of(folded(rows, pin.cores()), top)).execute();
+        }
+        SparkPlan chosen = RowsExec.regrouped(child, TopRows.of(rows, top));
+        return Cutter.isPartial(top) ? chosen : Plans.mapChildren(top, any -> chosen);
+    }
+
+    /** Folds the partitions after each row has been given its place, which can depend on the partition that it was in. */
+    private SparkPlan shuffled(ShuffleExchangeExec step, RDD<InternalRow> rows) {
+        ShuffleExchangeExec exchange = prepared(
+                step, step.outputPartitioning() instanceof RangePartitioning ? folded(rows, pin.cores()) : rows);
+        RDD<Product2<Object, InternalRow>> placed =
+                new OwnContextRdd<>(exchange.shuffleDependency().rdd());
+        return RowsExec.of(step, shuffle(exchange, new PinnedRdd<>(placed, pin, cpuNanos)));
+    }
+
+    /** To choose its ranges, a sort runs a job that samples the rows. */
+    private static ShuffleExchangeExec prepared(ShuffleExchangeExec step, RDD<InternalRow> rows) {
+        var exchange = (ShuffleExchangeExec) Plans.mapChildren(step, child -> RowsExec.regrouped(child, rows));
+        exchange.shuffleDependency();
+        return exchange;
+    }
+
+    /** Writes those rows as the exchange's shuffle, and returns what reads it. */
+    private RDD<InternalRow> shuffle(ShuffleExchangeExec exchange, RDD<Product2<Object, InternalRow>> placed) {
+        ShuffleDependency<Object, InternalRow, InternalRow> whole = exchange.shuffleDependency();
+        ShuffleDependency<Object, InternalRow, InternalRow> part = new ShuffleDependency<>(
+                placed,
+                whole.partitioner(),
+                whole.serializer(),
+                whole.keyOrdering(),
+                whole.aggregator(),
+                whole.mapSideCombine(),
+                whole.shuffleWriterProcessor(),
+                scala.reflect.ClassTag$.MODULE$.Int(),
+                Scala.tag(InternalRow.class),
+                Scala.tag(InternalRow.class));
+        if (placed.getNumPartitions() > 0) {
+            try {
+                Await.result(context.submitMapStage(part), Duration.Inf());
+            } catch (InterruptedException | TimeoutException fault) {
+                throw new PlacementException("The query was interrupted.", fault);
+            }
+        }
+        return new ShuffledRowRDD(part, exchange.readMetrics());
+    }
+
+    private RDD<InternalRow> folded(RDD<InternalRow> rows, int tasks) {
+        return new PinnedRdd<>(new OwnContextRdd<>(rows), pin.withCores(tasks));
+    }
+}

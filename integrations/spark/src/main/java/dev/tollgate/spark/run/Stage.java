@@ -1,0 +1,276 @@
+package dev.tollgate.spark.run;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.client.Reservation;
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Placement;
+import dev.tollgate.sizing.Usage;
+import dev.tollgate.spark.executors.Executors;
+import dev.tollgate.spark.executors.Pin;
+import dev.tollgate.spark.executors.Slots;
+import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Shard;
+import dev.tollgate.spark.relay.RelayClient;
+import dev.tollgate.spark.settings.Settings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.execution.datasources.FilePartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What runs under one lease: works on their cores, or the fetching of their outputs over its links. */
+final class Stage {
+    private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
+
+    private static final int FETCHES_AT_ONCE = 8;
+
+    final Reservation reservation;
+
+    private final Demand demand;
+    private final Statement statement;
+    private final Application application;
+    private final Settings settings;
+    private final Placement placement;
+    private final Supervisor supervisor;
+    private final Lease lease;
+    private final Map<String, Slots> slots = new HashMap<>();
+    private final Executors.Pins pins;
+    private final List<Work> toRun;
+    private final Set<String> relaysUsed = ConcurrentHashMap.newKeySet();
+
+    Stage(Statement statement, Executors.Pins pins, Demand demand, Reservation reservation) {
+        this.statement = statement;
+        this.pins = pins;
+        this.demand = demand;
+        this.reservation = reservation;
+        application = statement.application;
+        settings = application.settings;
+        placement = reservation.placement();
+        lease = new Lease(reservation);
+        supervisor = new Supervisor(statement.session, lease::check, reservation::down);
+        toRun = demand.works().stream()
+                .filter(work -> demand.of(work).first() >= 0)
+                .toList();
+    }
+
+    /** Returns the first fault. An output that its placement does not cover is left for a later stage. */
+    @Nullable
+    Throwable run() {
+        Throwable fault;
+        try {
+            toRun.forEach(work -> shares(demand.of(work).first()).keySet().forEach(this::openSlots));
+            fault = supervisor.await(toRun.stream().map(this::start).toList());
+        } finally {
+            slots.values().forEach(Slots::close);
+        }
+        if (fault != null) {
+            return fault;
+        }
+        Supplier<@Nullable Throwable> fetches = () -> supervisor.await(
+                demand.works().stream().filter(this::covers).map(this::fetch).toList());
+        return toRun.isEmpty()
+                ? Cancellation.throughout(application.context, fetches)
+                : Cancellation.during(application.context, fetches);
+    }
+
+    /** The sites and links of its placement. */
+    Set<String> resources() {
+        return resourcesOf(placement.parts().stream());
+    }
+
+    /** Once its cancelled tasks have ended. */
+    void release(boolean completed) {
+        slots.values().forEach(Slots::awaitIdle);
+        lease.release(completed, this::actual);
+    }
+
+    private Actual actual() {
+        return new Actual(
+                toRun.stream().mapToLong(Work::bytes).sum() / 1e9,
+                toRun.stream().mapToDouble(work -> work.coreS).sum(),
+                traffic());
+    }
+
+    /** A part of a core counts as a whole one. */
+    private void openSlots(String site) {
+        long millicores = placement.reserved().millicores().getOrDefault(site, 0L);
+        int count = (int) Math.max(1, (millicores + 999) / 1000);
+        slots.computeIfAbsent(site, name -> new Slots(settings.site(site), count, lease::isHeld));
+    }
+
+    private double coresOf(Work work) {
+        return demand.inputs.get(demand.of(work).first()).cores();
+    }
+
+    /** The bytes on each link. Null if a relay cannot say. */
+    private @Nullable Map<String, Long> traffic() {
+        Map<String, Long> bytes = new TreeMap<>();
+        try {
+            for (String site : relaysUsed) {
+                application
+                        .relay(site)
+                        .traffic(reservation.id())
+                        .forEach((link, count) -> bytes.merge(link, count, Long::sum));
+            }
+            return bytes;
+        } catch (IOException fault) {
+            LOG.warn("The bytes that {} moved are not known: {}", reservation.id(), fault.getMessage());
+            return null;
+        }
+    }
+
+    /** Whether all that it made abroad was admitted, on a route that it may take. */
+    private boolean covers(Work work) {
+        int input = demand.of(work).first();
+        return input < 0
+                || work.gbAbroad(settings.home()).entrySet().stream()
+                        .allMatch(made -> covers(work, input, made.getKey(), made.getValue()));
+    }
+
+    private boolean covers(Work work, int input, String site, double gb) {
+        return gb
+                        <= shares(input).getOrDefault(site, 0.0)
+                                * demand.inputs.get(input).outputGb()
+                && placement.parts().stream()
+                        .filter(part -> part.input() == input)
+                        .map(Placement.Part::resultRoute)
+                        .allMatch(route ->
+                                demand.avoidsLost(route) && work.part.output().allowsAll(route));
+    }
+
+    /** The input's share at each site. */
+    private Map<String, Double> shares(int input) {
+        Map<String, Double> shares = new TreeMap<>();
+        placement.parts().stream()
+                .filter(part -> part.input() == input)
+                .forEach(part -> shares.merge(part.site(), part.share(), Double::sum));
+        return shares;
+    }
+
+    private Supervisor.Step start(Work work) {
+        Demand.Inputs inputs = demand.of(work);
+        Map<String, Double> shares = shares(inputs.first());
+        String id = reservation.id();
+        return supervisor.start(resourcesOf(work), () -> {
+            long startNanos = System.nanoTime();
+            Map<String, SiteJob> jobs = new LinkedHashMap<>();
+            reads(id, inputs, work, shares).forEach((site, reads) -> {
+                Pin pin = pins.pin(site, (int) Math.max(1, coresOf(work) * shares.getOrDefault(site, 0.0) + 1e-6));
+                jobs.put(site, new SiteJob(statement, requireNonNull(slots.get(site)), pin, work.fragment, reads));
+            });
+            List<FutureTask<List<Work.Output>>> running = new ArrayList<>();
+            jobs.forEach((site, job) -> running.add(supervisor.fork(() -> job.run(broadcasts(id, inputs, site)))));
+            List<Work.Output> made = new ArrayList<>();
+            Supervisor.joinAll(running).forEach(made::addAll);
+            double coreS = jobs.values().stream().mapToDouble(SiteJob::coreS).sum();
+            double tookS = (System.nanoTime() - startNanos) / 1e9;
+            return () -> {
+                work.coreS = coreS;
+                work.made = made;
+                application.sizes.learn(work.fragment.shape, work.inputGb(), new Usage(coreS, tookS, work.madeGb()));
+            };
+        });
+    }
+
+    /** What each site reads, in the order of the rows. */
+    private Map<String, List<SiteJob.Read>> reads(
+            String id, Demand.Inputs inputs, Work work, Map<String, Double> shares) {
+        Map<String, List<SiteJob.Read>> reads = new LinkedHashMap<>();
+        if (shares.size() == 1) {
+            String site = shares.keySet().iterator().next();
+            List<SiteJob.Read> all = new ArrayList<>();
+            work.shards().forEach(shard -> all.add(read(id, inputs.first() + all.size(), site, shard, null)));
+            return Map.of(site, all);
+        }
+        Shard shard = work.shards().get(0);
+        shard.deal(shares)
+                .forEach((site, slice) -> reads.put(site, List.of(read(id, inputs.first(), site, shard, slice))));
+        return reads;
+    }
+
+    private SiteJob.Read read(String id, int input, String site, Shard shard, @Nullable List<FilePartition> slice) {
+        RelayClient relay = shard.folder().sites().contains(site) ? application.relay(site) : used(site);
+        return new SiteJob.Read(shard, relay.input(id, input, shard.folder().name()), slice);
+    }
+
+    private Map<Fragment, RelayClient> broadcasts(String id, Demand.Inputs inputs, String site) {
+        Map<Fragment, RelayClient> relays = new HashMap<>();
+        if (!site.equals(settings.home())) {
+            inputs.broadcasts()
+                    .forEach((feed, input) -> relays.put(feed, used(site).input(id, input, RelayClient.SCRATCH)));
+        }
+        return relays;
+    }
+
+    private Supervisor.Step fetch(Work work) {
+        Demand.Inputs inputs = demand.of(work);
+        String id = reservation.id();
+        List<Work.Output> abroad = work.outputs()
+                .filter(output -> output.isAbroad(settings.home()))
+                .toList();
+        Semaphore turns = new Semaphore(FETCHES_AT_ONCE);
+        return supervisor.start(abroad.isEmpty() ? Set.of() : resourcesOf(work), () -> {
+            List<FutureTask<Boolean>> copies = new ArrayList<>();
+            for (Work.Output output : abroad) {
+                Integer input = inputs.outputs().get(output.site());
+                RelayClient relay = used(settings.home());
+                RelayClient file = (input == null
+                                ? relay.output(id, inputs.first(), output.site())
+                                : relay.input(id, input, RelayClient.SCRATCH))
+                        .at(output.file());
+                turns.acquire();
+                copies.add(supervisor.fork(() -> {
+                    try {
+                        file.copyTo(statement.scratch.atHome(output));
+                        return true;
+                    } finally {
+                        turns.release();
+                    }
+                }));
+            }
+            Supervisor.joinAll(copies);
+            return () -> work.fetched = true;
+        });
+    }
+
+    /** The sites and links on the routes of its inputs and outputs. */
+    private Set<String> resourcesOf(Work work) {
+        Demand.Inputs inputs = demand.of(work);
+        Set<Integer> own = new HashSet<>(inputs.broadcasts().values());
+        own.addAll(inputs.outputs().values());
+        if (inputs.first() >= 0) {
+            IntStream.range(0, Math.max(1, work.shards().size())).forEach(shard -> own.add(inputs.first() + shard));
+        }
+        return resourcesOf(placement.parts().stream().filter(part -> own.contains(part.input())));
+    }
+
+    private static Set<String> resourcesOf(Stream<Placement.Part> parts) {
+        Set<String> resources = new TreeSet<>();
+        parts.flatMap(part -> Stream.of(part.route(), part.resultRoute())).forEach(route -> {
+            resources.addAll(route);
+            IntStream.range(1, route.size()).forEach(hop -> resources.add(route.get(hop - 1) + ">" + route.get(hop)));
+        });
+        return resources;
+    }
+
+    private RelayClient used(String site) {
+        relaysUsed.add(site);
+        return application.relay(site);
+    }
+}

@@ -1,0 +1,185 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Cutter;
+import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Lineage;
+import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Residency;
+import dev.tollgate.spark.rows.RowFiles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.errors.QueryExecutionErrors;
+import org.apache.spark.sql.execution.CollectMetricsExec;
+import org.apache.spark.sql.execution.ExternalRDDScanExec;
+import org.apache.spark.sql.execution.RDDScanExec;
+import org.apache.spark.sql.execution.ScalarSubquery;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
+
+/**
+ * One execution of a plan. Its scalar subqueries and cached tables come first, each as a query of its own, so that it never
+ * waits for an admission while it holds a lease.
+ */
+public final class Statement implements AutoCloseable {
+    /** Rows at the driver's site. */
+    public record Result(List<RowFiles.Segment> partitions, int columns, Residency residency) {
+        long bytes() {
+            return partitions.stream().mapToLong(RowFiles.Segment::bytes).sum();
+        }
+
+        RowFiles.Reader reader() {
+            return new RowFiles.Reader(partitions, columns);
+        }
+    }
+
+    private record Value(Literal literal, Residency residency) {}
+
+    final SparkSession session;
+    public final Application application;
+    final Scratch scratch;
+    final Admission admission;
+    final Progress progress = new Progress();
+
+    private final Consumer<CollectMetricsExec> observers;
+    private final Map<SparkPlan, Fragment> byExchange = new HashMap<>();
+    private final Map<SparkPlan, Value> bySubquery = new HashMap<>();
+
+    /** {@code observers} is given each step that collects an observation's metrics. */
+    Statement(SparkSession session, Consumer<CollectMetricsExec> observers) {
+        this.session = session;
+        this.observers = observers;
+        application = Application.of(session);
+        admission = new Admission(application, session);
+        scratch = new Scratch(application);
+    }
+
+    /**
+     * Brings the plan's rows to the driver's site, for jobs that will need a lease of their own.
+     *
+     * @param check may refuse the rows' residency, before they are made
+     */
+    public Result run(SparkPlan plan, Consumer<Residency> check) {
+        return run(plan, true, check);
+    }
+
+    /** For a caller that reads the rows itself. */
+    Result collect(SparkPlan plan) {
+        return run(plan, false, any -> {});
+    }
+
+    /** Only tasks at the driver's site can read it. */
+    public RDD<InternalRow> rdd(Result result) {
+        return RowFiles.rdd(application.context, result.partitions(), result.columns());
+    }
+
+    /** The statement's last stage, in which a command takes those rows. */
+    public HomeLease reserveFor(Result result) {
+        double coreS = result.bytes() / 1e9 * Estimates.DEFAULT_CORE_S_PER_GB;
+        double wanted = Math.min(result.partitions().size(), Math.ceil(coreS / application.settings.targetS()));
+        return HomeLease.reserve(application, admission, (int) wanted);
+    }
+
+    /** It throws if the statement is cancelled meanwhile, or its application ends. */
+    public void pause(Duration time) {
+        application.context.assertNotStopped();
+        Cancellation.throughout(application.context, () -> {
+            Failable.run(() -> Thread.sleep(time.toMillis()));
+            return true;
+        });
+    }
+
+    void observed(CollectMetricsExec step) {
+        observers.accept(step);
+    }
+
+    @Override
+    public void close() {
+        scratch.deleteAbroad();
+        scratch.deleteAtHome();
+    }
+
+    private Result run(SparkPlan plan, boolean moreFollows, Consumer<Residency> check) {
+        List<Residency> values = new ArrayList<>();
+        return run(withValues(plan, values), values, moreFollows, check);
+    }
+
+    private Result run(SparkPlan plan, List<Residency> values, boolean moreFollows, Consumer<Residency> check) {
+        Residency constants = values.stream().reduce(Residency.ANYWHERE, Residency::and);
+        var shared = session.sessionState().conf().exchangeReuseEnabled() ? byExchange : null;
+        List<Fragment> fragments = new Cutter(application.settings.folders(), constants, this::load, shared).cut(plan);
+        Fragment last = fragments.get(fragments.size() - 1);
+        check.accept(last.output());
+        Plans.nodes(plan).forEach(Statement::makeDeferredRows);
+        new QueryRun(this, fragments).execute(moreFollows);
+        return new Result(scratch.atHome(progress.outputs(last)), plan.output().size(), last.output());
+    }
+
+    /** Adds the residency of each value that it puts in. */
+    private SparkPlan withValues(SparkPlan plan, List<Residency> residencies) {
+        return Plans.replaceSubqueries(plan, subquery -> {
+            Value value = valueOf(subquery);
+            residencies.add(value.residency());
+            return value.literal();
+        });
+    }
+
+    /** As in Spark, equal subqueries share a value, unless the session has turned that off. */
+    private Value valueOf(ScalarSubquery subquery) {
+        SparkPlan child = subquery.plan().child();
+        if (!(child instanceof PlacedExec placed)) {
+            subquery.updateResult();
+            return new Value(subquery.toLiteral(), Residency.ANYWHERE);
+        }
+        List<Residency> inner = new ArrayList<>();
+        SparkPlan plan = withValues(placed.plan(), inner);
+        Value value = bySubquery.get(plan.canonicalized());
+        if (value == null || !session.sessionState().conf().subqueryReuseEnabled()) {
+            Result result = run(plan, inner, true, any -> {});
+            value = new Value(onlyValue(subquery, result), result.residency());
+            bySubquery.put(plan.canonicalized(), value);
+        }
+        return value;
+    }
+
+    private static Literal onlyValue(ScalarSubquery subquery, Result result) {
+        try (RowFiles.Reader rows = result.reader()) {
+            Object value = rows.hasNext() ? rows.next().get(0, subquery.dataType()) : null;
+            if (rows.hasNext()) {
+                throw ExceptionUtils.asRuntimeException(
+                        QueryExecutionErrors.multipleRowScalarSubqueryError(subquery.getContextOrNull()));
+            }
+            return new Literal(value, subquery.dataType());
+        }
+    }
+
+    /** An RDD may come from another DataFrame, whose query runs when its lineage is first asked for. */
+    private static void makeDeferredRows(SparkPlan step) {
+        if (step instanceof RDDScanExec scan) {
+            Lineage.of(scan.rdd());
+        } else if (step instanceof ExternalRDDScanExec<?> scan) {
+            Lineage.of(scan.rdd());
+        }
+    }
+
+    private Residency load(InMemoryTableScanExec cached) {
+        Residency rows =
+                cached.relation().cachedPlan() instanceof PlacedExec placed ? placed.runForCache() : Residency.ANYWHERE;
+        if (cached.relation().cacheBuilder().storageLevel().replication() > 1
+                && !rows.allowsAll(application.settings.sites().keySet())) {
+            throw new PlacementException(
+                    rows + " Spark would put their second cached copy on any host. Cache one copy.");
+        }
+        return rows;
+    }
+}

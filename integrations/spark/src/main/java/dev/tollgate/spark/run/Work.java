@@ -1,0 +1,88 @@
+package dev.tollgate.spark.run;
+
+import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Shard;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How far one part of a fragment has come. Only the statement's own thread changes it. */
+final class Work {
+    /** A file of rows, in the scratch folder of the site that made it, and the bytes of each partition in it. */
+    record Output(String site, String file, List<Long> lengths) implements Serializable {
+        long bytes() {
+            return lengths.stream().mapToLong(Long::longValue).sum();
+        }
+
+        boolean isAbroad(String home) {
+            return bytes() > 0 && !site.equals(home);
+        }
+    }
+
+    final Fragment fragment;
+    final Fragment.Part part;
+
+    /** Null until it has run. */
+    volatile @Nullable List<Output> made;
+
+    /** Whether its output is at the driver's site. */
+    volatile boolean fetched;
+
+    volatile double coreS;
+
+    Work(Fragment fragment, Fragment.Part part) {
+        this.fragment = fragment;
+        this.part = part;
+    }
+
+    /** It must run again if an output is still at one of those sites. */
+    void forgetIfAt(Set<String> lostSites) {
+        if (!fetched && outputs().anyMatch(output -> lostSites.contains(output.site()))) {
+            made = null;
+        }
+    }
+
+    List<Shard> shards() {
+        return part.shards();
+    }
+
+    Stream<Output> outputs() {
+        List<Output> outputs = made;
+        return outputs == null ? Stream.empty() : outputs.stream();
+    }
+
+    boolean staysAtHome() {
+        return fragment.kind == Fragment.Kind.FINAL || shards().isEmpty();
+    }
+
+    /** The fragments whose rows must follow it to its site. */
+    Set<Fragment> broadcasts() {
+        return staysAtHome() ? Set.of() : fragment.feeds();
+    }
+
+    double madeGb() {
+        return outputs().mapToLong(Output::bytes).sum() / 1e9;
+    }
+
+    /** What it has made at each other site. */
+    Map<String, Double> gbAbroad(String home) {
+        Map<String, Double> gb = new TreeMap<>();
+        outputs()
+                .filter(output -> output.isAbroad(home))
+                .forEach(output -> gb.merge(output.site(), output.bytes() / 1e9, Double::sum));
+        return gb;
+    }
+
+    long bytes() {
+        return shards().stream().mapToLong(Shard::bytes).sum();
+    }
+
+    /** What its usage is taken to grow with. */
+    double inputGb() {
+        return (fragment.kind == Fragment.Kind.FINAL ? fragment.scannedBytes() : bytes()) / 1e9;
+    }
+}

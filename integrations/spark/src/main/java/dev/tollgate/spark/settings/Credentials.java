@@ -1,0 +1,64 @@
+package dev.tollgate.spark.settings;
+
+import dev.tollgate.spark.PlacementException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Serializable;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The paths of two files that every host has, so that the token itself is in no setting and no task. */
+public record Credentials(
+        @Nullable String tokenFile, @Nullable String caFile) implements Serializable {
+    /** Connections are reused only under one and the same factory. */
+    private static final Map<String, SSLSocketFactory> FACTORIES = new ConcurrentHashMap<>();
+
+    public @Nullable String token() throws IOException {
+        return tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip();
+    }
+
+    public void addTo(HttpURLConnection connection) throws IOException {
+        String token = token();
+        if (connection instanceof HttpsURLConnection secure) {
+            if (caFile != null) {
+                secure.setSSLSocketFactory(FACTORIES.computeIfAbsent(caFile, Credentials::trusting));
+            }
+        } else if (token != null
+                && !InetAddress.getByName(connection.getURL().getHost()).isLoopbackAddress()) {
+            throw new IOException("That would send the token unencrypted. Use https.");
+        }
+        if (token != null) {
+            connection.setRequestProperty("Authorization", "Bearer " + token);
+        }
+    }
+
+    private static SSLSocketFactory trusting(String file) {
+        try (InputStream pem = Files.newInputStream(Path.of(file))) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                store.setCertificateEntry("authority" + store.size(), each);
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (IOException | GeneralSecurityException fault) {
+            throw new PlacementException("Cannot read the authority in " + file + ": " + fault, fault);
+        }
+    }
+}

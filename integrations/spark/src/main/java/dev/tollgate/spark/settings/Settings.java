@@ -1,0 +1,135 @@
+package dev.tollgate.spark.settings;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Query;
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Folders;
+import java.io.Serializable;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.spark.SparkConf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application's {@code spark.tollgate} settings.
+ *
+ * @param home the driver's site, where results go
+ * @param linkShare how much of a link a stage reserves
+ * @param targetS a step is given the cores that would finish it in this time
+ * @param tenant the operator's choice for every query, in place of each one's user
+ * @param trustsConnectUsers whether something before Spark Connect has checked the user IDs that its clients give
+ * @param terms those of a session that has changed none
+ */
+public record Settings(
+        List<URI> urls,
+        Credentials credentials,
+        String home,
+        Map<String, Site> sites,
+        Folders folders,
+        double leaseS,
+        double linkShare,
+        double targetS,
+        @Nullable String tenant,
+        boolean trustsConnectUsers,
+        Terms terms) {
+    public static final String PREFIX = "spark.tollgate.";
+
+    private static final List<String> COPY_BLOCKS_ANYWHERE =
+            List.of("spark.storage.decommission.enabled", "spark.shuffle.push.enabled");
+
+    /** {@code hosts} is a regular expression, and {@code scratch} a folder that all those hosts and the relay share. */
+    public record Site(String name, String hosts, String relay, String scratch) implements Serializable {
+        public boolean has(String host) {
+            return host.matches(hosts);
+        }
+    }
+
+    public static Settings of(SparkConf conf) {
+        SettingsReader reader = new SettingsReader(conf);
+        Map<String, Site> sites = new TreeMap<>();
+        for (String name : reader.names("site.")) {
+            String key = "site." + name;
+            String hosts = words(reader.required(key + ".hosts")).stream()
+                    .map(glob -> Pattern.quote(glob).replace("*", "\\E.*\\Q"))
+                    .collect(Collectors.joining("|"));
+            sites.put(name, new Site(name, hosts, reader.required(key + ".relay"), reader.required(key + ".scratch")));
+        }
+        List<Folder> folders = new ArrayList<>();
+        for (String name : reader.names("folder.")) {
+            String key = "folder." + name;
+            String allowed = reader.optional(key + ".allowedSites");
+            folders.add(new Folder(
+                    name,
+                    Folder.normal(new org.apache.hadoop.fs.Path(reader.required(key + ".path"))),
+                    words(reader.required(key + ".sites")),
+                    allowed == null ? null : words(allowed),
+                    flag(key + ".aggregatesMayLeave", reader.optional(key + ".aggregatesMayLeave"))));
+        }
+        Settings settings = new Settings(
+                words(reader.required("url")).stream().map(URI::create).toList(),
+                new Credentials(reader.optional("tokenFile"), reader.optional("caFile")),
+                reader.required("driverSite"),
+                sites,
+                new Folders(folders, reader.required("driverSite")),
+                number("leaseSeconds", reader.optional("leaseSeconds"), 30, 5, Query.MAX_LEASE_S),
+                number("linkShare", reader.optional("linkShare"), 0.3, 0.001, 1),
+                number("targetSeconds", reader.optional("targetSeconds"), 10, 0.01, 86_400),
+                reader.optional("tenant"),
+                flag("trustConnectUsers", reader.optional("trustConnectUsers")),
+                Terms.of(reader::optional));
+        reader.refuseUnread();
+        settings.checkAgreement(conf);
+        return settings;
+    }
+
+    private void checkAgreement(SparkConf conf) {
+        if (!sites.containsKey(home)) {
+            throw SettingsReader.missing("site." + home + ".hosts");
+        }
+        Map<String, String> namesByPath = new TreeMap<>();
+        for (Folder folder : folders.all()) {
+            String twin = namesByPath.put(folder.path(), folder.name());
+            if (twin != null) {
+                throw new PlacementException("The folders " + twin + " and " + folder.name()
+                        + " have the same path, so only one's rules could hold. List its copies under one name.");
+            }
+            for (String key : COPY_BLOCKS_ANYWHERE) {
+                if (folder.allowedSites() != null && conf.getBoolean(key, false)) {
+                    throw new PlacementException(key + " lets Spark copy rows to any host, and " + folder.name()
+                            + " may reach only " + folder.allowedSites() + ". Turn it off.");
+                }
+            }
+        }
+    }
+
+    static double number(String key, @Nullable String text, double fallback, double least, double most) {
+        double number = text == null ? fallback : text.matches("\\d+(\\.\\d+)?") ? Double.parseDouble(text) : -1;
+        if (number < least || number > most) {
+            throw new PlacementException(
+                    PREFIX + key + " is '" + text + "'. Give a number from " + least + " to " + most + ".");
+        }
+        return number;
+    }
+
+    public Site site(String name) {
+        return requireNonNull(sites.get(name), name);
+    }
+
+    private static boolean flag(String key, @Nullable String text) {
+        if (text != null && !text.matches("(?i)true|false")) {
+            throw new PlacementException(PREFIX + key + " is '" + text + "'. Give true or false.");
+        }
+        return Boolean.parseBoolean(text);
+    }
+
+    private static List<String> words(String text) {
+        return List.of(text.split("\\s*,\\s*", -1));
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tollgate.spark.write;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Residency;
+import dev.tollgate.spark.plan.Scala;
+import java.io.IOException;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.MethodUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.SaveMode;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.command.DataWritingCommandExec;
+import org.apache.spark.sql.execution.command.ExecutedCommandExec;
+import org.apache.spark.sql.execution.command.RunnableCommand;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.v2.AtomicCreateTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.CreateTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.ReplaceTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
+import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
+import org.apache.spark.sql.sources.DataSourceRegister;
+import scala.Option;
+
+/** Refuses a write that goes where this driver may not write, or that could change something before it is admitted. */
+public record Destinations(SparkSession session, Folders folders) {
+    private static final Pattern DELTA_CHANGES =
+            Pattern.compile("org\\.apache\\.spark\\.sql\\.delta\\.commands\\.(Delete|Update|MergeInto)Command");
+
+    /** For any command, as it is planned. */
+    public void check(SparkPlan command) {
+        checkChanges(new FileChanges(session.sessionState().catalog()).of(command));
+        if ((command instanceof DataWritingCommandExec write
+                        && !(write.cmd() instanceof InsertIntoHadoopFsRelationCommand))
+                || (command instanceof V2CommandExec && !command.children().isEmpty())) {
+            throw new PlacementException(
+                    "Tollgate cannot tell where " + command.nodeName() + " writes. Write to a table of files.");
+        } else if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
+            throw changesFirst(command.nodeName());
+        } else if (command instanceof AtomicCreateTableAsSelectExec create) {
+            checkPath(create.tableSpec().location());
+        } else if (command instanceof AtomicReplaceTableAsSelectExec replace) {
+            checkPath(replace.tableSpec().location());
+        } else if (command instanceof V1FallbackWriters write) {
+            var properties = write.table().properties();
+            checkPath(Option.apply(properties.getOrDefault("location", properties.get("path"))));
+        } else if (command instanceof ExecutedCommandExec run && run.cmd() instanceof SaveIntoDataSourceCommand save) {
+            boolean atomic = save.dataSource() instanceof DataSourceRegister source
+                    && source.shortName().equals("delta");
+            if (!atomic && save.mode() != SaveMode.Append) {
+                throw changesFirst("A write in " + save.mode() + " mode to this source");
+            }
+            checkPath(save.options().get("path"));
+        } else if (command instanceof ExecutedCommandExec run
+                && DELTA_CHANGES.matcher(run.cmd().getClass().getName()).matches()) {
+            checkTarget(run.cmd());
+        }
+    }
+
+    /** For a table that is about to be dropped. */
+    void checkDrop(CatalogTable table) {
+        checkChanges(new FileChanges(session.sessionState().catalog()).dropped(table.identifier()));
+    }
+
+    /** For a write to plain files, once it is known where its rows came from. A partition can be kept apart from its table. */
+    public void check(InsertIntoHadoopFsRelationCommand insert, Residency rows) {
+        folders.checkWrite(Plans.qualified(insert.outputPath(), conf()), rows);
+        for (CatalogTable table : Scala.list(insert.catalogTable().toList())) {
+            if (table.tracksPartitionsInCatalog()
+                    && table.partitionColumnNames().nonEmpty()) {
+                var partitions = session.sessionState()
+                        .catalog()
+                        .listPartitions(table.identifier(), Option.apply(insert.staticPartitions()));
+                Scala.list(partitions).forEach(partition -> folders.checkWrite(new Path(partition.location()), rows));
+            }
+        }
+    }
+
+    /** Whether Spark will skip or fail the write without running its query. */
+    public boolean isLeftAlone(InsertIntoHadoopFsRelationCommand insert) {
+        return (insert.mode() == SaveMode.Ignore || insert.mode() == SaveMode.ErrorIfExists)
+                && Failable.getAsBoolean(() -> files(insert).exists(insert.outputPath()));
+    }
+
+    /** Whether Spark will delete rows before it writes any. A catalog's partitions can lie outside the table's folder. */
+    public boolean deletesFirst(InsertIntoHadoopFsRelationCommand insert) {
+        return insert.mode() == SaveMode.Overwrite
+                && !insert.dynamicPartitionOverwrite()
+                && (insert.catalogTable().isDefined()
+                        || Failable.getAsBoolean(() -> files(insert).exists(insert.outputPath())
+                                && files(insert)
+                                        .listStatusIterator(insert.outputPath())
+                                        .hasNext()));
+    }
+
+    private FileSystem files(InsertIntoHadoopFsRelationCommand insert) throws IOException {
+        return insert.outputPath().getFileSystem(session.sessionState().newHadoopConfWithOptions(insert.options()));
+    }
+
+    /** Delta is not on every class path. */
+    private void checkTarget(RunnableCommand change) {
+        try {
+            LogicalPlan target = (LogicalPlan) MethodUtils.invokeMethod(change, "target");
+            for (LogicalPlan leaf : Scala.list(target.collectLeaves())) {
+                if (leaf instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files) {
+                    Scala.list(files.location().rootPaths())
+                            .forEach(path -> folders.checkWrite(path, Residency.ANYWHERE));
+                }
+            }
+        } catch (ReflectiveOperationException unknown) {
+            throw new PlacementException(
+                    "Tollgate cannot tell which table " + change.getClass().getSimpleName() + " changes.", unknown);
+        }
+    }
+
+    private void checkChanges(Stream<Path> changed) {
+        changed.forEach(path -> folders.checkChange(Plans.qualified(path, conf())));
+    }
+
+    private void checkPath(Option<String> path) {
+        if (path.isDefined()) {
+            folders.checkWrite(Plans.qualified(new Path(path.get()), conf()), Residency.ANYWHERE);
+        }
+    }
+
+    private Configuration conf() {
+        return session.sparkContext().hadoopConfiguration();
+    }
+
+    private static PlacementException changesFirst(String what) {
+        return new PlacementException(what + " would create or drop its table before Tollgate has admitted the query,"
+                + " and a refusal could not undo that. Append to it, or write to a table of files.");
+    }
+}

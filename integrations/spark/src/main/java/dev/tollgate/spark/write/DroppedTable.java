@@ -1,0 +1,164 @@
+package dev.tollgate.spark.write;
+
+import dev.tollgate.spark.plan.Scala;
+import dev.tollgate.spark.run.Application;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.WeakHashMap;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
+import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
+import org.apache.spark.sql.catalyst.catalog.DropTablePreEvent;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogWithListener;
+import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.classic.DataFrameWriter;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.collection.immutable.Seq;
+
+/**
+ * A table that {@code saveAsTable} has dropped in order to overwrite it. Spark does that before any extension sees the
+ * query, so the table is set aside, and put back if the query is refused or fails.
+ */
+public final class DroppedTable {
+    /** From the drop until the same thread plans the command that makes the new table. */
+    private static final ThreadLocal<DroppedTable> PENDING = new ThreadLocal<>();
+
+    private static final Set<ExternalCatalog> WATCHED =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    private final ExternalCatalog catalog;
+    private final CatalogTable table;
+    private final Seq<CatalogTablePartition> partitions;
+    private final FileSystem files;
+    private final Path location;
+
+    /** Null for an external table, whose files a drop leaves. */
+    private @Nullable Path aside;
+
+    private DroppedTable(SparkSession session, DropTablePreEvent drop) throws IOException {
+        catalog = session.sharedState().externalCatalog();
+        table = catalog.getTable(drop.database(), drop.name());
+        partitions = table.tracksPartitionsInCatalog()
+                        && table.partitionColumnNames().nonEmpty()
+                ? catalog.listPartitions(drop.database(), drop.name(), Option.empty())
+                : Scala.seq(List.of());
+        location = new Path(table.location());
+        files = location.getFileSystem(session.sparkContext().hadoopConfiguration());
+        if (table.tableType().equals(CatalogTableType.MANAGED()) && files.exists(location)) {
+            aside = new Path(location.getParent(), "." + location.getName() + "-dropped-" + UUID.randomUUID());
+            move(location, aside);
+        }
+    }
+
+    /**
+     * For each analyzed plan. Spark looks a table up before it drops it. That is the last chance to refuse, and until then
+     * the catalog may not be open.
+     */
+    public static void beforeAnyDrop(SparkSession session, LogicalPlan plan) {
+        CatalogTable table = plan instanceof SubqueryAlias alias ? tableOf(alias.child()) : null;
+        if (table == null) {
+            return;
+        }
+        if (isInSaveAsTable()) {
+            new Destinations(session, Application.of(session).settings.folders()).checkDrop(table);
+        }
+        if (WATCHED.add(session.sharedState().externalCatalog())) {
+            ExternalCatalogWithListener catalog = session.sharedState().externalCatalog();
+            catalog.addListener(event -> {
+                if (event instanceof DropTablePreEvent drop && isInSaveAsTable()) {
+                    try {
+                        PENDING.set(new DroppedTable(session, drop));
+                    } catch (IOException fault) {
+                        throw new UncheckedIOException(fault);
+                    }
+                }
+            });
+        }
+    }
+
+    public static SparkPlan restoredOnRefusal(SparkPlan command) {
+        DroppedTable dropped = PENDING.get();
+        PENDING.remove();
+        if (dropped != null && !isInSaveAsTable()) {
+            dropped.end(false); // Spark found a fault of its own before it planned the new table.
+            return command;
+        }
+        return dropped == null ? command : new GuardedExec(dropped::replace, command);
+    }
+
+    private static @Nullable CatalogTable tableOf(LogicalPlan plan) {
+        if (plan instanceof Project padded) {
+            return tableOf(padded.child()); // It has a CHAR column.
+        }
+        if (plan instanceof HiveTableRelation hive) {
+            return hive.tableMeta();
+        }
+        return plan instanceof LogicalRelation relation
+                        && relation.catalogTable().isDefined()
+                ? relation.catalogTable().get()
+                : null;
+    }
+
+    private static boolean isInSaveAsTable() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("saveAsTable")
+                        && frame.getClassName().equals(DataFrameWriter.class.getName())));
+    }
+
+    private InternalRow[] replace(SparkPlan create) {
+        boolean failed = true;
+        try {
+            InternalRow[] result = create.executeCollect();
+            failed = false;
+            return result;
+        } finally {
+            // A fault of Tollgate's, such as a failed relay, can come as any task's fault.
+            end(failed
+                    && !catalog.tableExists(table.database(), table.identifier().table()));
+        }
+    }
+
+    private void end(boolean putBack) {
+        try {
+            if (putBack) {
+                restore();
+            } else if (aside != null) {
+                files.delete(aside, true);
+            }
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    private void restore() throws IOException {
+        catalog.createTable(table, false);
+        if (partitions.nonEmpty()) {
+            catalog.createPartitions(table.database(), table.identifier().table(), partitions, true);
+        }
+        if (aside != null) {
+            files.delete(location, true); // The catalog has just made it, with no files.
+            move(aside, location);
+        }
+    }
+
+    private void move(Path from, Path to) throws IOException {
+        if (!files.rename(from, to)) {
+            throw new IOException("Cannot move the table's files from " + from + " to " + to + ".");
+        }
+    }
+}

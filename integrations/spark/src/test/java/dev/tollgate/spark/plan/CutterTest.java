@@ -1,0 +1,188 @@
+package dev.tollgate.spark.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.spark.LocalSpark;
+import dev.tollgate.spark.PlacementException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Cuts the plans of Spark's own planner, for a driver at fra. Each fragment is shown by its kind, then the number of its parts
+ * if it is split, a * if it reads plain Spark's partitions, and the sites that its rows may reach if that is not all.
+ */
+class CutterTest {
+    @TempDir
+    static Path lake;
+
+    private static final List<Folder> FOLDERS = new ArrayList<>();
+    private static SparkSession spark;
+
+    @BeforeAll
+    static void createTables() throws IOException {
+        spark = LocalSpark.start(lake.resolve("warehouse"));
+        spark.conf().set("spark.sql.exchange.reuse", false);
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        table("t", List.of("fra", "iad", "sin"), null, false);
+        table("small", List.of("iad"), null, false);
+        table("home", List.of("fra"), List.of("fra"), false);
+        table("locked", List.of("sin"), List.of("sin"), false);
+        table("counted", List.of("sin"), List.of("sin"), true);
+        table("polled", List.of("iad"), List.of("iad"), true);
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT 1 + id FROM range(3)                                                    | FINAL
+            SELECT id FROM t WHERE k > 1                                                   | SPLIT3
+            SELECT id FROM t WHERE origin = 'sin'                                          | SPLIT1
+            SELECT k, sum(id) FROM t GROUP BY k                                            | SPLIT3 FINAL
+            SELECT id FROM t ORDER BY k LIMIT 3                                            | SPLIT3 FINAL
+            SELECT explode(array(id, k)) FROM t LIMIT 3                                    | SPLIT3 FINAL
+            SELECT id, rank() OVER (PARTITION BY k ORDER BY id) FROM t                     | SPLIT3 FINAL
+            SELECT /*+ BROADCAST(small) */ count(*) FROM t JOIN small USING (k)            | SPLIT1 SPLIT3 FINAL
+            SELECT count(*) FROM t JOIN small USING (k)                                    | WHOLE FINAL
+            SELECT /*+ BROADCAST(s) */ * FROM t FULL JOIN small s ON t.k < s.k             | SPLIT3 SPLIT1 FINAL
+            SELECT * FROM t JOIN VALUES (1), (2) v(k) USING (k)                            | SPLIT3 FINAL
+            SELECT k FROM t UNION ALL SELECT k FROM small                                  | SPLIT3 SPLIT1 FINAL
+            SELECT sum(k) FROM t UNION ALL SELECT sum(k) FROM t                            | SPLIT3 FINAL
+            """)
+    void cutsWhatIsKnownToBeSafe(String sql, String fragments) {
+        assertThat(cut(spark.sql(sql))).isEqualTo(fragments);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT count(*) FROM t TABLESAMPLE (10 PERCENT) REPEATABLE (1)                 | WHOLE* FINAL
+            SELECT id, rand(1) FROM t WHERE k > 1                                          | WHOLE*
+            SELECT spark_partition_id() FROM (SELECT /*+ REPARTITION(2) */ id FROM t)      | WHOLE*
+            SELECT id FROM t WHERE input_file_name() LIKE '%sin%'                          | WHOLE*
+            SELECT rand(1) FROM (SELECT id FROM t UNION ALL VALUES (1))                    | WHOLE* FINAL
+            SELECT input_file_name() FROM (SELECT /*+ COALESCE(1) */ * FROM (SELECT id FROM t UNION ALL VALUES (1))) | FINAL*
+            SELECT k, sum(id), rand(1) FROM t GROUP BY k                                   | WHOLE
+            WITH r AS (SELECT id, uuid() u FROM t) SELECT * FROM r a JOIN r b USING (id, u) | WHOLE* FINAL
+            """)
+    void runsWholeWhatDependsOnPartitions(String sql, String fragments) {
+        assertThat(cut(spark.sql(sql))).isEqualTo(fragments);
+    }
+
+    @Test
+    void anUnknownStepStaysAtHomeAndGetsPlainSparksPartitions() {
+        MapPartitionsFunction<Row, Boolean> any =
+                rows -> List.of(rows.hasNext()).iterator();
+        assertThat(cut(spark.table("t").mapPartitions(any, Encoders.BOOLEAN()))).isEqualTo("WHOLE* FINAL");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT * FROM home                                                             | SPLIT1[fra]
+            SELECT /*+ BROADCAST(home) */ t.id FROM t JOIN home USING (k)                  | SPLIT1[fra] SPLIT3[fra]
+            SELECT count(*) FROM t WHERE k IN (SELECT k FROM home)                         | WHOLE[fra] FINAL[fra]
+            SELECT k, avg(id) FROM counted GROUP BY k                                      | SPLIT1 FINAL
+            SELECT count(DISTINCT id) FROM counted                                         | WHOLE FINAL
+            SELECT count(*) FROM t JOIN counted USING (k)                                  | WHOLE FINAL
+            SELECT /*+ BROADCAST(counted) */ count(*) FROM t JOIN counted USING (k)        | WHOLE FINAL
+            SELECT * FROM (SELECT k, count(*) FROM counted GROUP BY k) JOIN (SELECT k, count(*) FROM polled GROUP BY k) USING (k) | SPLIT1 SPLIT1 FINAL
+            """)
+    void residencyFollowsTheRows(String sql, String fragments) {
+        assertThat(cut(spark.sql(sql))).isEqualTo(fragments);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT * FROM locked                                                           | locked-sin may reach only [sin]
+            SELECT count(*) FROM locked                                                    | would bring them to fra
+            SELECT t.id FROM t WHERE k IN (SELECT k FROM counted)                          | would bring them to fra
+            SELECT DISTINCT k FROM counted                                                 | would bring them to fra
+            SELECT collect_list(id) FROM counted                                           | would bring them to fra
+            SELECT count(*), first(id) FROM counted                                        | would bring them to fra
+            SELECT count(*) FROM counted JOIN polled USING (k)                             | would bring them to fra
+            SELECT /*+ BROADCAST(home) */ count(*) FROM counted JOIN home USING (k)        | needs them at one site
+            """)
+    void refusesWhatWouldCarryRowsTooFar(String sql, String why) {
+        assertThatThrownBy(() -> cut(spark.sql(sql)))
+                .isInstanceOf(PlacementException.class)
+                .hasMessageContaining(why);
+    }
+
+    @Test
+    void aSubquerysValueHoldsBackEveryFragment() {
+        Residency value = Residency.of(new Folder("x", "file:/x/", List.of("fra"), List.of("fra", "iad"), true));
+        assertThat(cut(spark.sql("SELECT count(*) FROM t"), value)).isEqualTo("SPLIT3[fra, iad] FINAL[fra, iad]");
+    }
+
+    @Test
+    void refusesATableWithAShardThatTheDriverCannotSee() throws IOException {
+        table("partly", List.of("fra"), null, false);
+        FOLDERS.add(new Folder("unseen", "file:" + lake + "/partly/origin=sin/", List.of("sin"), null, false));
+        assertThatThrownBy(() -> cut(spark.table("partly"))).hasMessageContaining("sees nothing in");
+        Path shard = Files.createDirectory(lake.resolve("partly/origin=sin"));
+        assertThatThrownBy(() -> cut(spark.table("partly"))).hasMessageContaining("sees nothing in");
+        Files.createFile(shard.resolve("_SUCCESS"));
+        assertThat(cut(spark.table("partly"))).isEqualTo("SPLIT1");
+    }
+
+    @Test
+    void aCatalogThatKnowsNothingOfTheUnseenShardIsNoExcuse() throws IOException {
+        table("listed", List.of("fra"), null, false);
+        FOLDERS.add(new Folder("unlisted", "file:" + lake + "/listed/origin=sin/", List.of("sin"), null, false));
+        spark.sql(
+                "CREATE TABLE default.known (id INT, k INT, origin STRING) USING csv PARTITIONED BY (origin) LOCATION '"
+                        + lake.resolve("listed") + "'");
+        spark.sql("MSCK REPAIR TABLE default.known");
+        for (String rows : List.of("known", "known WHERE origin = 'sin'")) {
+            assertThatThrownBy(() -> cut(spark.sql("SELECT id FROM " + rows))).hasMessageContaining("sees nothing in");
+        }
+    }
+
+    private static String cut(Dataset<?> rows) {
+        return cut(rows, Residency.ANYWHERE);
+    }
+
+    private static String cut(Dataset<?> rows, Residency constants) {
+        SparkPlan plan = rows.queryExecution().executedPlan();
+        return new Cutter(new Folders(FOLDERS, "fra"), constants, cache -> Residency.ANYWHERE, new HashMap<>())
+                .cut(plan).stream().map(CutterTest::describe).collect(Collectors.joining(" "));
+    }
+
+    private static String describe(Fragment fragment) {
+        return fragment.kind
+                + (fragment.kind == Fragment.Kind.SPLIT ? "" + fragment.parts.size() : "")
+                + (fragment.scans.stream().anyMatch(Scan::keepsPartitions) ? "*" : "")
+                + (fragment.output().isAnywhere() ? "" : fragment.output().sites());
+    }
+
+    private static void table(String name, List<String> sites, List<String> allowed, boolean aggregatesMayLeave)
+            throws IOException {
+        for (String site : sites) {
+            Path shard = Files.createDirectories(lake.resolve(name + "/origin=" + site));
+            Files.writeString(shard.resolve("rows.csv"), "1,1\n");
+            FOLDERS.add(
+                    new Folder(name + "-" + site, "file:" + shard + "/", List.of(site), allowed, aggregatesMayLeave));
+        }
+        spark.read().schema("id INT, k INT").csv(lake.resolve(name).toString()).createOrReplaceTempView(name);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tollgate.spark.relay;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.tollgate.spark.settings.Credentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Serves a folder's files by range, under any query's name, and can refuse one of the requests. */
+final class FakeRelay implements AutoCloseable {
+    final AtomicInteger requests = new AtomicInteger();
+    final AtomicInteger bytesSent = new AtomicInteger();
+
+    /** The number of the request to refuse, counted from 1. */
+    volatile int refused;
+
+    private final Path folder;
+    private final HttpServer server;
+
+    FakeRelay(Path folder) throws IOException {
+        this.folder = folder;
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", this::answer);
+        server.start();
+    }
+
+    RelayClient newQuery() {
+        requests.set(0);
+        bytesSent.set(0);
+        return new RelayClient("http://localhost:" + server.getAddress().getPort(), new Credentials(null, null))
+                .at(UUID.randomUUID().toString());
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Path file = folder.resolve(exchange.getRequestURI().getPath().split("/", 3)[2]);
+            if (requests.incrementAndGet() == refused || !Files.exists(file)) {
+                exchange.sendResponseHeaders(requests.get() == refused ? 409 : 404, -1);
+                return;
+            }
+            byte[] bytes = Files.readAllBytes(file);
+            String version = "\"" + Arrays.hashCode(bytes) + "\"";
+            String wanted = exchange.getRequestHeaders().getFirst("If-Match");
+            exchange.getResponseHeaders().set("ETag", version);
+            if (wanted != null && !wanted.equals(version)) {
+                exchange.sendResponseHeaders(412, -1);
+            } else if (exchange.getRequestMethod().equals("HEAD")) {
+                exchange.getResponseHeaders().set("Content-Length", "" + bytes.length);
+                exchange.sendResponseHeaders(200, -1);
+            } else {
+                String[] ends = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
+                int first = Integer.parseInt(ends[1]);
+                int length = Integer.parseInt(ends[2]) + 1 - first;
+                bytesSent.addAndGet(length);
+                exchange.sendResponseHeaders(206, length);
+                exchange.getResponseBody().write(bytes, first, length);
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package dev.tollgate.sparktrial;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.lang3.function.Failable;
+
+/** A statement reserves one stage at a time, so it fits however many fragments it has. Once begun, it is not refused. */
+record Stages(Trial trial, Analyst analyst) {
+    private static final String AT_SIN = " FROM readings WHERE origin = 'sin' AND day = 1";
+    private static final String OTHER_TENANT = "other";
+
+    /** Longer than a stage's wait and the client's patience together. */
+    private static final int OUTAGE_S = 50;
+
+    void run(boolean shortForm) throws Exception {
+        analyst.rows("SET spark.tollgate.maxWaitSeconds = 0");
+        finishes("more parts than the estate has cores", branches(Estate.CORES + 1));
+        if (!shortForm) {
+            finishes("more parts than a query has inputs", branches(90));
+        }
+        finishes("a tenant that may hold two cores", Driver.loggedInAs(Estate.SMALL_TENANT) + branches(3));
+        coresOrLinks();
+        homeIsFull("the driver's site is full", 0);
+        overBudgetBeforeItBegins();
+        if (!shortForm) {
+            quotaIsTakenHalfway();
+            homeIsFull("Tollgate is down between two stages", OUTAGE_S);
+        }
+        analyst.rows("RESET spark.tollgate.maxWaitSeconds");
+    }
+
+    /** Each branch has a part for each site. */
+    private static String branches(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> "SELECT count(*) AS n FROM shipments WHERE day = 1 AND weight_kg = " + i)
+                .collect(Collectors.joining(" UNION ALL ", "SELECT sum(n), max(n) FROM (", ")"));
+    }
+
+    private void coresOrLinks() throws Exception {
+        Bill bill = finishes("cores, and then links", "SELECT count(DISTINCT checksum)" + AT_SIN);
+        trial.checks.that(bill.measuredBytes().getOrDefault("iad>fra", 0L) > 1_000_000, "its rows did not move");
+        for (JsonNode admission : bill.admissions) {
+            long kbps =
+                    admission.at("/decision/placement/reserved/kbps/iad>fra").asLong();
+            trial.checks.that(
+                    admission.at("/decision/placement/reserved/millicores").isEmpty()
+                            || kbps * 125 * admission.at("/query/duration_s").asDouble() < 100_000,
+                    "a stage held both cores and the link for its rows");
+        }
+    }
+
+    private void homeIsFull(String label, int outageS) throws Exception {
+        String sql = "SELECT count(*)" + AT_SIN;
+        trial.estate.bill("");
+        String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
+        CompletableFuture<Analyst.Reply> running = analyst.send(label, sql);
+        Processes.await("its last stage to be rejected", () -> rejections(label) > 0 || running.isDone());
+        trial.checks.that(new Bill(trial.estate.events(), label).admissions.size() == 1, "it had not begun");
+        if (outageS > 0) {
+            trial.estate.kill("replica|agent", ".*");
+            TimeUnit.SECONDS.sleep(outageS);
+            trial.estate.tollgate("up");
+        }
+        trial.estate.tollgate("cancel", other);
+        check(running.join(), sql);
+    }
+
+    private void overBudgetBeforeItBegins() throws Exception {
+        String label = "only a later stage costs money";
+        analyst.rows("SET spark.tollgate.maxUsd = 0");
+        String error = analyst.send(label, "SELECT checksum" + AT_SIN).join().error();
+        analyst.rows("RESET spark.tollgate.maxUsd");
+        System.out.printf("%n== %s%n   %s%n", label, error);
+        trial.checks.that(error.contains("over_budget"), "it was not refused");
+        trial.checks.that(trial.estate.bill(label).admissions.isEmpty(), "it was refused halfway");
+    }
+
+    /** The tenant's other query waits for the first stage's cores, and then keeps the last stage out. */
+    private void quotaIsTakenHalfway() throws Exception {
+        String label = "the quota is taken halfway";
+        String sql = "SELECT sum(checksum % 100)" + AT_SIN;
+        CompletableFuture<Analyst.Reply> running;
+        CompletableFuture<String> other;
+        try (Hold hold = Hold.under(trial.lake.root().resolve("readings/origin=sin"))) {
+            running = analyst.send(label, Driver.loggedInAs(Estate.SMALL_TENANT) + sql);
+            hold.awaitTask(running);
+            other = CompletableFuture.supplyAsync(
+                    () -> Failable.get(() -> trial.estate.hold(Estate.SMALL_TENANT, Lake.HOME, 2)));
+            Processes.await("the other query to wait", trial.estate::hasWaiting);
+        }
+        other.join();
+        Processes.await("its rejection", () -> rejections(label) > 0 || running.isDone());
+        trial.checks.that(!running.isDone(), "it did not wait for the quota");
+        trial.estate.tollgate("cancel", other.join());
+        checkResult(running.join(), sql);
+    }
+
+    private long rejections(String label) throws Exception {
+        return trial.estate.events().stream()
+                .filter(event -> event.get("type").asText().equals("reject")
+                        && event.at("/query/labels/job").asText().equals(label))
+                .count();
+    }
+
+    private Bill finishes(String label, String sql) throws Exception {
+        return check(analyst.send(label, sql).join(), sql);
+    }
+
+    private Bill checkResult(Analyst.Reply reply, String sql) throws Exception {
+        Bill bill = trial.estate.bill(reply.label());
+        System.out.printf(
+                "%n== %s%n   %s after %.1f s, in %d stages%n",
+                reply.label(), reply.rows(), reply.seconds(), bill.admissions.size());
+        List<String> right = trial.reference.rows(sql);
+        trial.checks.that(reply.rows().equals(right), "the result is not plain Spark's. " + reply.error());
+        trial.checks.that(bill.isEachReleasedOnce(), "not every reservation was released once");
+        return bill;
+    }
+
+    private Bill check(Analyst.Reply reply, String sql) throws Exception {
+        Bill bill = checkResult(reply, sql);
+        Map<String, Long> reserved = bill.reserved("millicores");
+        for (String site : Lake.SITES) {
+            int tasks = reply.tasksAtOnce().getOrDefault(trial.spark.host(site), 0);
+            trial.checks.that(
+                    tasks * 1000L <= reserved.getOrDefault(site, 0L), tasks + " tasks ran at once at " + site);
+        }
+        return bill;
+    }
+}
