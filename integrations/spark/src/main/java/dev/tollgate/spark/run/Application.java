@@ -62,10 +62,13 @@ public final class Application extends SparkListener {
         Path scratch = Path.of(settings.site(settings.home()).scratch());
         try {
             Files.createDirectories(scratch);
-            client = TollgateClient.connect(ClientOptions.of(settings.urls())
-                    .withToken(credentials.token())
-                    .withAuthority(credentials.caFile() == null ? null : Path.of(credentials.caFile()))
-                    .withPatience(PATIENCE));
+            ClientOptions options = ClientOptions.of(settings.urls());
+            if (credentials.tokenFile() != null) {
+                options = options.withTokenFile(Path.of(credentials.tokenFile()));
+            }
+            client = TollgateClient.connect(
+                    options.withAuthority(credentials.caFile() == null ? null : Path.of(credentials.caFile()))
+                            .withPatience(PATIENCE));
         } catch (IOException fault) {
             throw new PlacementException("Tollgate's extension cannot start: " + fault, fault);
         }

@@ -26,7 +26,7 @@ public record Credentials(
     /** Connections are reused only under one and the same factory. */
     private static final Map<String, SSLSocketFactory> FACTORIES = new ConcurrentHashMap<>();
 
-    public @Nullable String token() throws IOException {
+    private @Nullable String token() throws IOException {
         return tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip();
     }
 
