@@ -8,4 +8,4 @@ Found by a tester that was a model. After `cell add`, a restarted agent listed n
 
 **Fix.** If the cells' answers show a later version, lists, activity and the capacity view take it up and ask again.
 
-**Test.** `TopologyTest.aListCoversACellThatTheNodeHadNotHeardOf`. Its first case has not been run again yet.
+**Test.** `TopologyTest.aListCoversACellThatTheNodeHadNotHeardOf`. Its case was run again on real processes, and holds.

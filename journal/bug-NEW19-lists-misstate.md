@@ -8,6 +8,6 @@ Found by a tester that was a model. Sixty lists at once, or a date in the year 9
 
 **Fix.** A busy cell gives 429, and such a date 400. The leader records a waiter's query in its rejection, with an entry that every release applies.
 
-**Test.** `TopologyTest.refusalsThatAreNoLongerKeptAreNotCalledNone`, `TopologyTest.aBusyCellIsNotCalledMissing`, `LeaderTest.cancellingAWaitingQueryAnswersItsSubmitter`. Its first case has not been run again yet.
+**Test.** `TopologyTest.refusalsThatAreNoLongerKeptAreNotCalledNone`, `TopologyTest.aBusyCellIsNotCalledMissing`, `LeaderTest.cancellingAWaitingQueryAnswersItsSubmitter`. Its case was run again on real processes, and holds.
 
 Cancelled waiters now count as refusals, with the reason `cancelled`, in `activity` and `usage`.

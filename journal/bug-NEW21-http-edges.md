@@ -8,6 +8,6 @@ Found by a tester that was a model. An NDJSON batch with keep-alive stayed open,
 
 **Fix.** The node closes the connection after such a stream, and gives problem details.
 
-**Test.** `WireTest.aStreamEndsOverHttp10AndWhatCannotBeParsedGetsDetails`. Its first case has not been run again yet.
+**Test.** `WireTest.aStreamEndsOverHttp10AndWhatCannotBeParsedGetsDetails`. Its case was run again on real processes, and holds.
 
 Sending the results in one piece was tried first. It held back quick results behind nginx, which speaks HTTP/1.0 by default.

@@ -8,4 +8,4 @@ Found by a tester that was a model. A revoked token came back, though every comm
 
 **Fix.** They take a lock on a file beside it.
 
-**Test.** `TokensTest.changesAtTheSameTimeAreAllKept`. Its first case has not been run again yet.
+**Test.** `TokensTest.changesAtTheSameTimeAreAllKept`. Its case was run again on real processes, and holds.

@@ -8,4 +8,4 @@ Found by a tester that was a model. `configure` insisted on a host for its worke
 
 **Fix.** A site with no hosts, which only a retired one may be, gets none.
 
-**Test.** `KitTest.aRetiredSitesWorkersGoWithItsHosts`. Its first case has not been run again yet.
+**Test.** `KitTest.aRetiredSitesWorkersGoWithItsHosts`. Its case was run again on real processes, and holds.
