@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. It is history, so an older entry may
 describe code that a later one replaced. [The manual](../README.md#the-manual) describes the product as it is.
 
+Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#known-issues) are those that are open. [Some work was left out](unreleased-work.md).
+
 ## Admitting more
 
 - [Prices that follow demand](prices.md)
@@ -22,6 +24,7 @@ describe code that a later one replaced. [The manual](../README.md#the-manual) d
 - [How many cells](cells.md)
 - [How cells share capacity](loans.md)
 - [Loans that lapse](lapsing-loans.md)
+- [Rebuilding loans and handovers](loan-states.md)
 - [Moving a running query](replacing.md)
 - [Ownership that can move](ownership.md)
 - [The feature level](feature-level.md)
@@ -43,8 +46,13 @@ describe code that a later one replaced. [The manual](../README.md#the-manual) d
 - [The Trino router](trino.md)
 - [Running Spark SQL where it was placed](spark.md)
 - [The relay](relay.md)
+- [Broken reads](relay-broken-reads.md)
 - [Telling an operator what is wrong, and what happened](activity.md)
 - [Usage over a long history](usage.md)
+- [A full heap, and reports that delayed admissions](size.md)
+- [Figures that show their doubt](figures.md)
+- [Figures that a trace can bear](true-figures.md)
+- [Kubernetes](kubernetes.md)
 - [Operations: what the trials found](operations.md)
 
 ## Testing

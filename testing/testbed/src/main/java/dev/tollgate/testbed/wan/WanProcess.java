@@ -67,6 +67,8 @@ public final class WanProcess {
         try (exchange) {
             byte[] bytes = Json.bytes(body);
             exchange.getResponseHeaders().set("Content-Type", "application/json");
+            // This server closes idle connections after 30 s, and a PUT that met such a close would not be retried.
+            exchange.getResponseHeaders().set("Connection", "close");
             exchange.sendResponseHeaders(status, bytes.length);
             exchange.getResponseBody().write(bytes);
         }

@@ -1,0 +1,22 @@
+# Work that was left out
+
+Commit a727598, which is in the history of main, holds work that never passed CI. It mixes fixes with features and with changes for speed.
+
+| part | what became of it |
+| --- | --- |
+| Fixes to loans, Spark, relays, the report, the web page and the manifests | Carried over, with their tests. Each case was run again, or its journal file says that it was not. |
+| Deadlines, floors, spare capacity, and schedulers with no admission in `replay` | Left out. |
+| Packed records, early pins, a quicker planner and replay, and hand-overs from slow nodes | Left out. |
+
+Its own journal describes all three. Starting from it and cutting out the last two was the other option. But they touch the stored formats and over 200 files, and they had loosened tests.
+
+## What the fixes cost
+
+`bin/tollgate bench peak --warm-up 10 --seconds 10`, on a machine of 32 cores that ran nothing else, with the two builds in turn:
+
+| build | decisions a second | p99 wait, ms |
+| --- | --- | --- |
+| the last release, 00a83f6 | 28,351, 38,012, 36,918 | 512, 255, 271 |
+| with the fixes to replication, the ledger, the planner and the server | 28,777, 29,079, 33,702 | 363, 381, 295 |
+
+The ranges overlap, and the median is a fifth lower. No fix was timed by itself.
