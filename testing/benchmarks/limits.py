@@ -30,7 +30,10 @@ def estate(limited: bool) -> Json:
     tenants = [{"name": f"t{n}", **limits, "guaranteed_cores": {SITES[n % 9]: 1}} for n in range(TENANTS)]
     return {
         "sites": [{"name": site, "region": site[:2], "servers": 300, "cores_per_server": 32} for site in SITES],
-        "links": [{"a": a, "b": b, "gbps": 40, "usd_per_gb": 0.02, "rtt_ms": 2} for a, b in zip(SITES, SITES[1:] + SITES[:1])],
+        "links": [
+            {"a": a, "b": b, "gbps": 40, "usd_per_gb": 0.02, "rtt_ms": 2}
+            for a, b in zip(SITES, SITES[1:] + SITES[:1], strict=False)
+        ],
         "tenants": tenants if limited else [],
     }
 
@@ -59,17 +62,22 @@ def burst(url: str, name: str, queries: list[Json]) -> None:
     with ThreadPoolExecutor(30) as pool:
         sent = [pool.submit(submit, url, queries[at : at + BATCH]) for at in range(0, len(queries), BATCH)]
         while not polite or not all(one.done() for one in sent):
-            polite.append(submit(url, [query(f"polite.{name}.{len(polite)}@na1", "polite", "na1", 0.001) | {"lease_s": 1}]))
+            polite.append(
+                submit(url, [query(f"polite.{name}.{len(polite)}@na1", "polite", "na1", 0.001) | {"lease_s": 1}])
+            )
     outcomes = [outcome for one in sent for outcome in one.result()[0]]
     print(
         f"{name}: slowest {max(one.result()[1] for one in sent):.2f} s, { {kind: outcomes.count(kind) for kind in set(outcomes)} };",
-        f"the polite tenant's slowest {max(took for _, took in polite):.2f} s, {set(got[0] for got, _ in polite)}",
+        f"the polite tenant's slowest {max(took for _, took in polite):.2f} s, { {got[0] for got, _ in polite} }",
     )
 
 
 def many_tenants(url: str) -> None:
     def queries(name: str, count: int, cores: float) -> list[Json]:
-        return [query(f"{name}{n}@{SITES[n // TENANTS + n % 7]}", f"t{n % TENANTS}", SITES[n % 9], cores) for n in range(count)]
+        return [
+            query(f"{name}{n}@{SITES[n // TENANTS + n % 7]}", f"t{n % TENANTS}", SITES[n % 9], cores)
+            for n in range(count)
+        ]
 
     burst(url, "fill", queries("fill", TENANTS, 2))
     for turn in range(5):
