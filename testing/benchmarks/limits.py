@@ -66,8 +66,9 @@ def burst(url: str, name: str, queries: list[Json]) -> None:
                 submit(url, [query(f"polite.{name}.{len(polite)}@na1", "polite", "na1", 0.001) | {"lease_s": 1}])
             )
     outcomes = [outcome for one in sent for outcome in one.result()[0]]
+    counts = {kind: outcomes.count(kind) for kind in set(outcomes)}
     print(
-        f"{name}: slowest {max(one.result()[1] for one in sent):.2f} s, { {kind: outcomes.count(kind) for kind in set(outcomes)} };",
+        f"{name}: slowest {max(one.result()[1] for one in sent):.2f} s, {counts};",
         f"the polite tenant's slowest {max(took for _, took in polite):.2f} s, { {got[0] for got, _ in polite} }",
     )
 
