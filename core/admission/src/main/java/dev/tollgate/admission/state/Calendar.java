@@ -14,12 +14,16 @@ public final class Calendar {
     /** Any two cells then agree within the minute that budgets assume. */
     private static final long MOST_ERROR_MS = 30_000;
 
-    /** An idle cell's last date is old, so a new leader that differs from it waits this long for an agent to settle that. */
+    /** An idle cell's last date is old, so a new leader that differs from it waits this long for agents to settle that. */
     private static final long PATIENCE = 500 * Timeline.MILLISECOND;
+
+    /** The first echo is from the leader's own machine. It takes two more, and the log, to outvote both. */
+    private static final int ENOUGH_AGENTS = 3;
 
     private final Timeline time;
     private final AgentClocks agents;
     private final long patientUntil;
+    private final int quorum;
 
     /** How far the agreed date is ahead of the monotonic clock, and the machine's own ahead of that. */
     private long offsetMs;
@@ -29,7 +33,8 @@ public final class Calendar {
     private boolean votedOn;
     private boolean known;
 
-    Calendar(long loggedMs, Timeline time, AgentClocks agents) {
+    Calendar(long loggedMs, Timeline time, AgentClocks agents, int sites) {
+        quorum = Math.min(ENOUGH_AGENTS, sites);
         this.time = time;
         this.agents = agents;
         latestMs = loggedMs;
@@ -72,7 +77,9 @@ public final class Calendar {
 
     private void vote(long ownOffsetMs) {
         List<Long> votes = new ArrayList<>(agents.dateOffsetsMs());
-        known |= !votes.isEmpty() || Math.abs(ownOffsetMs - offsetMs) <= MOST_ERROR_MS || time.now() >= patientUntil;
+        known |= votes.size() >= quorum
+                || Math.abs(ownOffsetMs - offsetMs) <= MOST_ERROR_MS
+                || time.now() >= patientUntil;
         votedOn = known;
         Collections.addAll(votes, ownOffsetMs, offsetMs);
         Collections.sort(votes);

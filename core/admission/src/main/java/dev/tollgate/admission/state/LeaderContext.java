@@ -34,7 +34,11 @@ public record LeaderContext(
                 new Proposals(opening.epoch(), time, states, outbox),
                 new Silences(view.estate(), time),
                 clocks,
-                new Calendar(view.dateMs(), time, clocks),
+                new Calendar(
+                        view.dateMs(),
+                        time,
+                        clocks,
+                        view.estate().topology().sites().size()),
                 new GuardedPricing(policy, view.estate(), view.cell(), outbox),
                 outbox);
     }

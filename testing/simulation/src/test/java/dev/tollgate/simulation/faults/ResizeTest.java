@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.testing.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,16 @@ class ResizeTest {
         assertThat(regions.stage.reserved("usd-day:default"))
                 .as("after a quarter of the transfer")
                 .isBetween(7_490_000L, 7_530_000L);
+    }
+
+    @Test
+    @KnownBug("Q2")
+    void aQueryCanShrinkUnderALimitThatIsNewerThanItself() {
+        Regions regions = new Regions();
+        String first = regions.admit(regions.pinned(0, "na1", 40).withLeaseS(600));
+        regions.setTenants(new TenantLimit("default", 5.0, null, null));
+        assertThat(regions.reasonFor(regions.pinned(0, "na1", 10).withReplaces(first)))
+                .isEqualTo("admitted");
     }
 
     @ParameterizedTest
