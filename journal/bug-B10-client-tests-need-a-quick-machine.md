@@ -20,9 +20,9 @@ time too. Tests against real nodes take long leases, and wait for conditions.
 in `ClientCommandsIT`, four cases of `test_holders_life.py` and one in `test_run.py`) still use a real clock, with leases of 20 or
 30 s. They would fail only if a process stood still for over 10 s.
 
-**The first case again.** The Java client's 64 tests passed ten runs of ten at a load average of 100 to 127 on 32 cores. The
-Python client's tests, those on a real cluster too, passed their one whole run at a load average of about 200. The case's two
-whole CI runs side by side were not repeated.
+**The first case again.** The Java client's 64 tests passed ten runs of ten at a load average of 100 to 127 on 32 cores. The 26
+Python tests that need no cluster passed ten runs of ten at about 110. The whole Python suite, with the real cluster, passed four
+runs of four, two of them at over 200. The case's two whole CI runs side by side were not repeated.
 
 **What else was tried or weighed.** Longer timeouts in the tests would only have moved the limit. A virtual clock over real
 sockets cannot tell when the network is quiet.

@@ -20,7 +20,8 @@ or process ends.
 `test_a_bad_actual_is_raised_once_the_query_is_completed`, and the two cases 'it is stopped' of `test_holders_life.py`.
 
 **The first case again.** The closed client, SIGTERM and the bad `actual` by their steps on real processes, in the tests above,
-which fail on the last release. The other paths were run only in virtual time.
+which fail on the last release. `replace` inside `try` and a `get` that gave up were run by hand on a real cluster, and left
+nothing held. An unanswered `reserve` was run only in virtual time.
 
 **Cost.** A Java program that closes its client and resumes later must call `abandon()` first. A Python program's SIGTERM is now
 handled between bytecodes, so a long call into native code delays it.

@@ -18,7 +18,8 @@ from real posts without their credentials.
 **Test.** `SiteWatchTest.aSteadyFloodDoesNotCrowdOutANewUser`. `aFloodFromTheSameAddressUnderEverNewNames...` is the expected
 failure.
 
-**The first case again.** It was reproduced only in the router's tests, and not on the real gateway.
+**The first case again.** On the real gateway and Trino, while twelve threads posted with bad credentials under one other name,
+six real statements of six ran. The fault itself, and what is left of it, were shown only in the router's tests.
 
 **What else was tried or weighed.** The router could try each post's credentials at Trino first. It would then see every password,
 and a Kerberos ticket cannot be used twice. That was not built.
