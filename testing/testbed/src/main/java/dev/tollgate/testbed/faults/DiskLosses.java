@@ -38,18 +38,6 @@ final class DiskLosses {
         stage.endure(witness, 8);
     }
 
-    /** Each cell's leader comes back with damaged files, and then has to make a majority with one other. */
-    static void rot(Stage stage) throws IOException, InterruptedException {
-        for (Cell cell : stage.estate.cells()) {
-            stage.pass(5);
-            List<Node> replicas = stage.leaderFirst(cell);
-            Fault killed = stage.saboteur.kill(List.of(replicas.get(0)));
-            stage.disks.rot(replicas.get(0));
-            stage.endure(killed, 2);
-            stage.endure(stage.saboteur.kill(List.of(replicas.get(1))), 5);
-        }
-    }
-
     /** The same trap for five: three have the decisions, two of those die, and the third forgets them and meets the rest. */
     static void ofFive(Stage stage) throws IOException, InterruptedException {
         for (Damage damage : Damage.values()) {

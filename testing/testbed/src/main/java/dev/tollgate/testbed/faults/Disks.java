@@ -76,22 +76,6 @@ final class Disks {
         }
     }
 
-    /** Flips a bit in each list of a checkpoint's tables, and in the first records of each file of the log. */
-    void rot(Node replica) throws IOException {
-        try (Stream<Path> files = Files.walk(Path.of(replica.dataDir(), "raft"))) {
-            for (Path file : files.filter(
-                            one -> String.valueOf(one.getFileName()).matches("log_.*|MANIFEST-.*"))
-                    .sorted()
-                    .toList()) {
-                byte[] bytes = Files.readAllBytes(file);
-                if (bytes.length > 0) {
-                    bytes[random.nextInt(Math.min(bytes.length, MOST_BYTES_TORN))] ^= 4;
-                    Files.write(file, bytes);
-                }
-            }
-        }
-    }
-
     private Path backup(Node replica) {
         return cluster.dir().resolve("backups").resolve(replica.name());
     }

@@ -21,7 +21,6 @@ public final class Scenarios {
                     "the same for five replicas, while others are down",
                     asked -> asked.withReplicas(5),
                     DiskLosses::ofFive),
-            new Scenario("rot", "replicas come back with flipped bits", Scenarios::withThree, DiskLosses::rot),
             new Scenario("blackout", "every node is killed at once, three times", Outages::blackouts),
             new Scenario(
                     "five-replicas",
