@@ -9,7 +9,7 @@ Found by a tester that was a model, on real processes. After a flipped bit in it
 **Fix.** At a start `Inspection` reads every closed segment, and keeps only an unbroken run from the checkpoint. The rest is set aside, the folder loses its seal, and the replica catches up.
 A backup refuses a log with a gap. A leader that applies nothing for 10 s makes way.
 
-**Tests.** `InspectionTest.whatIsLeftOfALogGoesOnFromTheCheckpoint`, `DamageTest.aLogThatHasLostItsBeginningIsFilledAgain`.
+**Tests.** `InspectionTest.whatIsLeftOfALogGoesOnFromTheCheckpoint`, `DamageTest.aLogThatHasLostItsBeginningIsFilledAgain`. Without the fix the first fails, and the second hangs as Ratis closes.
 
 **Rerun.** Both forms hold, once each.
 

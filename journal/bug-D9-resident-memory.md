@@ -10,4 +10,5 @@ Seen once by a tester that was a model: from 990 to 1,117 MB between minutes 10 
 The followers had about 25 MB less. At minute 37 the JVM accounted for 752 MB, so about 145 MB was RocksDB's and the allocator's.
 
 RocksDB's settings allow 96 MiB of block cache and 192 MiB of write buffers, and the cache fills as the history grows. The growth seen is within that, so I expect that it levels off. I had no time for a run long
-enough to show it, and changed nothing. There is no test of it, since it takes hours and real processes.
+enough to show it, and changed nothing. 
+`testing/bugs/resident_memory.py` repeats the measurement in 30 minutes, as an expected failure. I ran that script only for 45 s.

@@ -11,5 +11,5 @@ Such entries could also stay on both sides of a copied checkpoint.
 
 **Tests.** `RatisInternalsTest.aHeartbeatNeverCommitsAnEntryThatIsAboutToBeReplaced`, `DeposedLeaderTest`.
 
-**Rerun.** The seed was not run again: it showed the fault once, by timing. `DeposedLeaderTest` passed on the old code in my one run, on a machine so busy that the deposed leader's log may not have outrun the
+**Rerun.** The seed was not run again: it showed the fault once, by timing. The first test fails with the queue on. `DeposedLeaderTest` passed on the old code in my one run, on a machine so busy that the deposed leader's log may not have outrun the
 checkpoint, so I have not seen it fail myself.

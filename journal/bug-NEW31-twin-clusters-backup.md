@@ -13,4 +13,4 @@ A backup from before level 2 has no origin, so another cluster's is still taken.
 
 **Test.** `FoundingTest.aBackupOfAnotherClusterThatWasFoundedAlikeIsRefused`.
 
-**Rerun.** Its one run was spoilt by an election, before the backup was restored.
+**Rerun.** It holds, once: the replica exits. An earlier run was spoilt by an election, before the backup was restored. I did not run the test on the old code.

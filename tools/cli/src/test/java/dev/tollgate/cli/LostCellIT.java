@@ -40,6 +40,11 @@ class LostCellIT {
             cluster.pause(names);
             copy(dir.resolve("data"), folder.resolve("copies"));
             cluster.resume(names);
+            // Seals would expose these copies, though not snapshots of the volumes. A folder with none is sealed as
+            // found.
+            for (String name : names) {
+                Files.deleteIfExists(folder.resolve("copies").resolve(name).resolve("seal"));
+            }
             Node agent = cluster.nodes().node("a-agent-1");
             assertThat(submit(agent, "first@a").body()).contains("\"admit\"");
             assertThat(submit(agent, "second@a").body()).contains("\"reject\"");
