@@ -16,4 +16,4 @@ Found by a tester that was a model, on real processes.
 
 **Run again.** Its script holds on real processes.
 
-A second tester, also a model, broke the first fix. The leader settled its date at the first echo, which comes from its own machine, so the two outvoted the log. It now waits for three agents, or 0.5 s. That tester's script was not run again. With two sites the vote is a tie, and the leader cannot tell a wrong date from a log that is only old. A node whose own date is wrong also takes "now" from it when it is asked for a report, which changes nothing that is stored. **Cost.** After an election in a cell that has logged nothing for 30 s, the first answer waits for three echoes, or 0.5 s.
+A second tester, also a model, broke the first fix. The leader settled its date at the first echo, which comes from its own machine, so the two outvoted the log. It now waits for three agents, or 0.5 s. That tester's script, with three sites, now holds on real processes. With two sites the vote is a tie, and the leader cannot tell a wrong date from a log that is only old. A node whose own date is wrong also takes "now" from it when it is asked for a report, which changes nothing that is stored. **Cost.** After an election in a cell that has logged nothing for 30 s, the first answer waits for three echoes, or 0.5 s.
