@@ -15,3 +15,5 @@ query held the site.
 
 As in plain Spark, a task that is inside one long call of the user's code ends when that call does. If the driver freezes, nothing tells its running tasks to
 stop.
+
+The test first passed with the fix taken out, since the kill's interruption closed the task's file. Its rows now swallow interruptions.

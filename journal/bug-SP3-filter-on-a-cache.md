@@ -13,3 +13,5 @@ the other step that treats constants apart, the scan of files: Spark itself give
 **Test.** `SameResults.subqueriesOverACache`, in `testing/spark/run safety`.
 
 **Rerun.** `spark_answers.py null_subquery` holds.
+
+The check of the NULL first passed with the fix taken out: its subquery had another type than the column, and a cast hid the constant.

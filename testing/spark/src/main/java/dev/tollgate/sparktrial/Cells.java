@@ -228,7 +228,7 @@ enum Cells {
         }
     },
 
-    /** It takes a folder, in which its task marks its beginning and its end. No interruption stops a row. */
+    /** It takes a folder, in which its task marks its beginning and its end. It swallows interruptions. */
     SLOW_FOREACH {
         @Override
         List<Row> run(SparkSession spark, String marks) {
@@ -238,6 +238,7 @@ enum Cells {
                             task -> Failable.run(() -> new File(marks, "ended").createNewFile()));
                 }
                 Uninterruptibles.sleepUninterruptibly(10, TimeUnit.MILLISECONDS);
+                Thread.interrupted();
             });
             return List.of();
         }

@@ -100,7 +100,7 @@ record SameResults(Trial trial, Analyst analyst) {
         }
         compare(
                 "a cache, and a NULL",
-                "SELECT count(*) FROM odd WHERE k <=> (SELECT max(id) FROM customers WHERE id < 0)");
+                "SELECT count(*) FROM odd WHERE k <=> (SELECT bigint(max(id)) FROM customers WHERE id < 0)");
         compare("a cache, and a NaN", "SELECT count(*) FROM odd WHERE d = (SELECT max(d) FROM odd)");
     }
 
