@@ -20,3 +20,5 @@ Its own journal describes all three. Starting from it and cutting out the last t
 | with the fixes to replication, the ledger, the planner and the server | 28,777, 29,079, 33,702 | 363, 381, 295 |
 
 The ranges overlap, and the median is a fifth lower. No fix was timed by itself.
+
+Of the 15 replays of Tollgate's prices in docs/prices.md, one refuses more than the last release's page gave: `facebook` with waits, 2.25% of the value against 2.17%.
