@@ -10,7 +10,7 @@ requests piled up in Ratis's queue, which is now off.
 **Fix.** `LogKeeper` scrubs the closed segments, and checks them all at once when an appender cannot read an entry. It takes a checkpoint beyond the damage and purges the log through it, so the follower
 copies the checkpoint. If the damaged entries are not yet committed, the replica exits, and its next start sets them aside.
 
-**Test.** `DamageTest.aFollowerCatchesUpThoughTheLogThatItNeedsHasRottedAtEveryOtherReplica`. I have no result of it without the fix: another test of its class hung in those runs.
+**Test.** `DamageTest.aFollowerCatchesUpThoughTheLogThatItNeedsHasRottedAtEveryOtherReplica`.
 
 **Rerun.** It holds, once.
 

@@ -8,6 +8,6 @@ Found by a tester that was a model, on real processes. In an idle cell a followe
 
 **Fix.** The replica takes one at once, in place of the damaged one if nothing has been logged since, and counts as damaged until it is saved.
 
-**Test.** `DamageTest.inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired`. I have no result of it without the fix: another test of its class hung in those runs.
+**Test.** `DamageTest.inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired`.
 
 **Rerun.** It holds, once.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
 class DamageTest {
     private static final RaftTuning LONG_LOG = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16_000);
+    private static final int CUT_BYTES = 200;
 
     @TempDir
     Path root;
