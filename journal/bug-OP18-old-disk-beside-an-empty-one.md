@@ -8,7 +8,7 @@ Found by a tester that was a model, on real processes. Its case put back a copy 
 
 **Cause.** An old disk and an empty one make a majority, and only the empty one was seen.
 
-**What is fixed.** A copy of the files lacks [the seal](bug-OP16-emptied-folder-counts-as-sound.md), and neither has a snapshot from before a restart that another replica remembers. The cell then waits. The first case holds, once, and
+**What is fixed.** A copy of the files in a new folder lacks [the seal](bug-OP16-emptied-folder-counts-as-sound.md), and neither has a snapshot from before a restart that another replica remembers. The cell then waits. The first case holds, once, and
 `UnsoundFolderTest.aCopyOfTheFilesIsNotTakenForTheFolder` shows it. The runbook gives the condition.
 
 **What is left.** A snapshot of the whole volume, with no restart since, keeps its inodes. The disks are then the same, byte for byte, as if that replica had simply stopped at the snapshot, and in that

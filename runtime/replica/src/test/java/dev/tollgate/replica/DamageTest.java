@@ -1,5 +1,7 @@
 package dev.tollgate.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tollgate.admission.Request;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Checkpoint;
@@ -29,13 +31,14 @@ class DamageTest {
             cell.admitUntilPurged(0, 100);
             cell.awaitAgreement();
             cell.stop(0);
-            try (RandomAccessFile list =
-                    new RandomAccessFile(file(latest(cell, 0), "MANIFEST-").toFile(), "rw")) {
-                list.setLength(list.length() - 10);
+            Path list = file(latest(cell, 0), "MANIFEST-");
+            try (RandomAccessFile bytes = new RandomAccessFile(list.toFile(), "rw")) {
+                bytes.setLength(CUT_BYTES);
             }
 
             cell.start(0);
 
+            assertThat(list.toFile().length()).as("it is set aside").isNotEqualTo(CUT_BYTES);
             cell.awaitAgreement();
             TestCell.awaitTrue(() ->
                     List.of(cell.folder(0).toFile().list()).stream().noneMatch(name -> name.startsWith("damaged-")));

@@ -12,7 +12,7 @@ import java.util.StringJoiner;
 
 /**
  * The evidence that a folder holds all that its replica has acknowledged. A replica seals its folder once it has caught
- * up. The seal names the folder's inodes, so it does not hold for a copy, however that was made from the files.
+ * up. The seal names the folder's inodes, so it does not hold for a copy in a new folder.
  */
 public final class Seal {
     private Seal() {}

@@ -8,10 +8,12 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.Samples;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +111,33 @@ class InspectionTest {
         assertThatThrownBy(() -> save(earlier, 8, 9, 20)).rootCause().hasMessageContaining("lacks event 6 of 9");
 
         assertThat(checkpoints.latest().position()).isEqualTo(earlier.position());
+    }
+
+    @Test
+    @KnownBug("NEW36")
+    void anOlderLogThatIsPutBackInPlaceBreaksTheSeal() throws IOException {
+        writeSegment(0, false);
+        Path older = Files.move(data.log().resolve("log_0-9"), data.root().resolve("older"));
+        writeSegment(0, false);
+        writeSegment(10, false);
+        Seal.affix(data);
+
+        Files.delete(data.log().resolve("log_10-19"));
+        Files.move(older, data.log().resolve("log_0-9"), StandardCopyOption.REPLACE_EXISTING);
+        Inspection.of(data);
+
+        assertThat(Seal.holds(data)).isFalse();
+    }
+
+    @Test
+    @KnownBug("NEW37")
+    void damageBeforeWholeRecordsOfTheOpenSegmentBreaksTheSeal() throws IOException {
+        writeSegment(0, true);
+        Files.move(data.log().resolve("log_0-9"), data.log().resolve("log_inprogress_0"));
+
+        Inspection.of(data);
+
+        assertThat(Seal.holds(data)).isFalse();
     }
 
     private DiskHistory open(Checkpoint from) throws IOException {
