@@ -34,7 +34,8 @@ final class PlanRule extends Rule<SparkPlan> {
             return command(plan);
         }
         if (plan instanceof UnionExec && Plans.children(plan).stream().allMatch(PlanRule::isCommand)) {
-            return Plans.mapChildren(plan, this::command);
+            throw new PlacementException("Tollgate admits each INSERT by itself, so a refusal of one could not undo"
+                    + " those before it. Write each as a statement of its own.");
         }
         if (Steps.holdsObjects(plan)) {
             return Plans.mapChildren(plan, child -> Steps.holdsObjects(child) ? apply(child) : PlacedExec.of(child));

@@ -196,16 +196,19 @@ final class OmittedTables {
         return start;
     }
 
+    /** A statement names its target first. The same words later on are names. */
     private void findTargets() {
         for (int i = 1; i < tokens.size(); i++) {
             String verb = at(i - 1);
             if (verb.equals("update") && (after(i).equals("set") || after(i).equals("@"))) {
                 writes(i);
+                break;
             } else if (verb.equals("table") && at(i - 2).equals("alter") && after(i).equals("execute")) {
                 certain.add(qualified(parts(i)));
             } else if (verb.equals("into")
                     && (at(i - 2).equals("insert") || at(i - 2).equals("merge"))) {
                 writes(i);
+                break;
             }
         }
         int start = explained();

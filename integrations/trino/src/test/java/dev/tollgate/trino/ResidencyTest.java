@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.testing.KnownBug;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -30,6 +31,7 @@ class ResidencyTest {
             CreateTableAsSelect | CREATE TABLE IF NOT EXISTS scratch.n AS TABLE us.p   | hive.scratch.n hive.us.p | outside its allowed_sites
             Insert              | INSERT INTO scratch.t TABLE us.p                     | hive.scratch.t hive.us.p | outside its allowed_sites
             Insert              | INSERT INTO us.p TABLE scratch.t                     | hive.scratch.t hive.us.p | iad
+            Insert              | INSERT INTO scratch.t SELECT us.p.a update us.p set  | hive.scratch.t hive.us.p | outside its allowed_sites
             Update              | UPDATE scratch.t SET a = (TABLE us.p)                | hive.us.p                | outside its allowed_sites
             RenameTable         | ALTER TABLE us.p RENAME TO scratch.p                 | hive.us.p hive.scratch.p | outside its allowed_sites
             RenameTable         | ALTER TABLE us.p RENAME TO q                         | hive.us.p hive.us.q      | iad
@@ -81,6 +83,15 @@ class ResidencyTest {
         bench.fra.views.put("hive.scratch.v", Set.of("hive.us.p"));
         assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
                 .endsWith("iad");
+    }
+
+    /** For a view of a table function, Trino lists no table but the view. */
+    @Test
+    @KnownBug("NEW48")
+    void aViewOfATableFunctionIsNotTakenForOneOfNoTables() {
+        bench.fra.views.put("hive.scratch.f", Set.of("hive.scratch.f"));
+        Router.Route route = bench.post(request("Query", "", "hive.scratch.f"), Map.of()).getNow(null);
+        assertThat(route.errors()).isNotEmpty();
     }
 
     private static String encoded(String sql) {

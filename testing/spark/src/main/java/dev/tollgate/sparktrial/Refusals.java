@@ -136,6 +136,11 @@ record Refusals(Trial trial, Analyst analyst) {
         analyst.rows(Cells.OVERWRITE_SAVED_TABLE.of(HEAVY));
         List<String> before = analyst.rows(CONTENTS + "heavy");
 
+        String columns = " SELECT id, customer_id, weight_kg, carrier";
+        refused(
+                "FROM (" + HEAVY + " AND carrier = 'ant') INSERT OVERWRITE heavy" + columns
+                        + " INSERT INTO mine.saved" + columns,
+                "a statement of its own");
         analyst.rows("SET spark.tollgate.maxUsd = 0");
         refused("INSERT OVERWRITE heavy " + HEAVY, "over_budget");
         refused(Cells.OVERWRITE_SAVED_TABLE.of(HEAVY), "over_budget");

@@ -41,7 +41,9 @@ public record Destinations(SparkSession session, Folders folders) {
 
     /** For any command, as it is planned. */
     public void check(SparkPlan command) {
-        checkChanges(new FileChanges(session.sessionState().catalog()).of(command));
+        FileChanges changes = new FileChanges(session.sessionState().catalog());
+        checkChanges(changes.of(command));
+        changes.moves(command).forEach(this::checkMove);
         if ((command instanceof DataWritingCommandExec write
                         && !(write.cmd() instanceof InsertIntoHadoopFsRelationCommand))
                 || (command instanceof V2CommandExec && !command.children().isEmpty())) {
@@ -127,6 +129,13 @@ public record Destinations(SparkSession session, Folders folders) {
 
     private void checkChanges(Stream<Path> changed) {
         changed.forEach(path -> folders.checkChange(Plans.qualified(path, conf())));
+    }
+
+    private void checkMove(FileChanges.Move move) {
+        Residency rows = folders.residencyUnder(Plans.qualified(move.from(), conf()));
+        if (!rows.isAnywhere()) {
+            folders.checkWrite(Plans.qualified(move.to(), conf()), rows);
+        }
     }
 
     private void checkPath(Option<String> path) {

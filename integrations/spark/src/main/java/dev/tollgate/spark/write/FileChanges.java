@@ -2,6 +2,7 @@ package dev.tollgate.spark.write;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Scala;
+import java.io.File;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,15 +50,33 @@ record FileChanges(SessionCatalog catalog) {
     private static final Pattern DELTA_UPKEEP = Pattern.compile("io\\.delta\\..*|org\\.apache\\.spark\\.sql\\.delta\\."
             + "(?!commands\\.(Describe|Show|DeleteCommand|UpdateCommand|MergeIntoCommand)).*");
 
+    record Move(Path from, Path to) {}
+
+    /** The files that a command takes to another folder, whose rules they then have. */
+    Stream<Move> moves(SparkPlan command) {
+        Object inner = command instanceof ExecutedCommandExec run ? run.cmd() : command;
+        if (inner instanceof RenameTableExec rename && CatalogV2Util.isSessionCatalog(rename.catalog())) {
+            return renamed(name(rename.oldIdent()), name(rename.newIdent()));
+        } else if (inner instanceof AlterTableRenameCommand rename) {
+            return renamed(rename.oldName(), rename.newName());
+        } else if (inner instanceof AlterTableRenamePartitionCommand rename) {
+            return managed(rename.tableName())
+                    .flatMap(table -> between(partitions(table, Option.apply(rename.oldPartition())), location(table)));
+        } else if (inner instanceof LoadDataCommand load) {
+            Path source = load.isLocal() ? new Path(new File(load.path()).toURI()) : new Path(load.path());
+            return between(Stream.of(source), table(load.table()).flatMap(this::whole));
+        }
+        return Stream.empty();
+    }
+
     Stream<Path> of(SparkPlan command) {
-        if (command instanceof ExecutedCommandExec run) {
+        if (command instanceof RenameTableExec
+                || (command instanceof ExecutedCommandExec run && run.cmd() instanceof AlterTableRenameCommand)) {
+            return moves(command).flatMap(move -> Stream.of(move.from(), move.to()));
+        } else if (command instanceof ExecutedCommandExec run) {
             return of(run.cmd());
         } else if (command instanceof DropTableExec drop) {
             return dropped(drop.catalog(), drop.ident());
-        } else if (command instanceof RenameTableExec rename) {
-            return CatalogV2Util.isSessionCatalog(rename.catalog())
-                    ? renamed(name(rename.oldIdent()), name(rename.newIdent()))
-                    : Stream.empty();
         } else if (command instanceof DropNamespaceExec drop) {
             return CatalogV2Util.isSessionCatalog(drop.catalog())
                             && drop.namespace().size() == 1
@@ -87,8 +106,6 @@ record FileChanges(SessionCatalog catalog) {
             return dropped(drop.tableName());
         } else if (command instanceof DropDatabaseCommand drop) {
             return database(drop.databaseName());
-        } else if (command instanceof AlterTableRenameCommand rename) {
-            return renamed(rename.oldName(), rename.newName());
         } else if (command instanceof AlterTableDropPartitionCommand drop && !drop.retainData()) {
             return managed(drop.tableName())
                     .flatMap(table ->
@@ -115,9 +132,14 @@ record FileChanges(SessionCatalog catalog) {
         return CatalogV2Util.isSessionCatalog(owner) ? dropped(name(table)) : Stream.empty();
     }
 
-    private Stream<Path> renamed(TableIdentifier from, TableIdentifier to) {
+    private static Stream<Move> between(Stream<Path> sources, Stream<Path> targets) {
+        List<Path> all = targets.toList();
+        return sources.flatMap(from -> all.stream().map(to -> new Move(from, to)));
+    }
+
+    private Stream<Move> renamed(TableIdentifier from, TableIdentifier to) {
         return managed(from)
-                .flatMap(table -> Stream.concat(
+                .flatMap(table -> between(
                         location(table),
                         Stream.of(new Path(catalog.defaultTablePath(new TableIdentifier(
                                 to.table(), table.identifier().database()))))));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +157,23 @@ class CutterTest {
         for (String rows : List.of("known", "known WHERE origin = 'sin'")) {
             assertThatThrownBy(() -> cut(spark.sql("SELECT id FROM " + rows))).hasMessageContaining("sees nothing in");
         }
+    }
+
+    @Test
+    @KnownBug("NEW45")
+    void aShardThatWasUnseenWhenAViewWasMadeIsNotLeftOut() throws IOException {
+        table("late", List.of("fra"), null, false);
+        Path shard = Files.createDirectory(lake.resolve("late/origin=sin"));
+        Files.writeString(shard.resolve("rows.csv"), "1,1\n");
+        FOLDERS.add(new Folder("late-sin", "file:" + shard + "/", List.of("sin"), null, false));
+        assertThatThrownBy(() -> cut(spark.table("late"))).isInstanceOf(PlacementException.class);
+    }
+
+    @Test
+    @KnownBug("NEW46")
+    void aCountDoesNotLetAListOfDistinctValuesLeave() {
+        assertThatThrownBy(() -> cut(spark.sql("SELECT count(*), collect_list(DISTINCT id) FROM counted")))
+                .isInstanceOf(PlacementException.class);
     }
 
     private static String cut(Dataset<?> rows) {

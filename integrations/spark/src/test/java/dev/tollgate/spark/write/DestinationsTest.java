@@ -43,8 +43,13 @@ class DestinationsTest {
         spark.sql("CREATE TABLE own.outside (id INT) USING csv LOCATION '" + lake.resolve("copied/outside") + "'");
         spark.sql("CREATE TABLE undeclared (id INT) USING csv");
         spark.sql("CREATE TEMPORARY VIEW fleeting AS SELECT 1");
+        spark.sql("CREATE TABLE own.secret (id INT) USING csv");
+        spark.sql("CREATE TABLE own.mixed (id INT, day INT) USING csv PARTITIONED BY (day)");
+        spark.sql("ALTER TABLE own.mixed ADD PARTITION (day = 1) LOCATION '" + lake.resolve("own/secret/day") + "'");
+        Folder open = folder("own/secret", "fra");
+        Folder secret = new Folder("secret", open.path(), open.sites(), open.sites(), false);
         destinations = new Destinations(
-                spark, new Folders(List.of(folder("copied", "fra", "sin"), folder("own", "fra")), "fra"));
+                spark, new Folders(List.of(folder("copied", "fra", "sin"), folder("own", "fra"), secret), "fra"));
     }
 
     @AfterAll
@@ -99,6 +104,23 @@ class DestinationsTest {
         for (boolean oldCommands : List.of(false, true)) {
             spark.conf().set("spark.sql.legacy.useV1Command", oldCommands);
             assertThatCode(() -> check(sql)).doesNotThrowAnyException();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE own.secret RENAME TO own.plain",
+                "ALTER TABLE own.mixed PARTITION (day = 1) RENAME TO PARTITION (day = 2)",
+                "LOAD DATA INPATH 'LAKE/own/secret/rows' INTO TABLE own.t",
+                "LOAD DATA LOCAL INPATH 'LAKE/own/secret/rows' INTO TABLE own.t"
+            })
+    void filesAreNotMovedToLooserRules(String sql) {
+        for (boolean oldCommands : List.of(false, true)) {
+            spark.conf().set("spark.sql.legacy.useV1Command", oldCommands);
+            assertThatThrownBy(() -> check(sql.replace("LAKE", lake.toString())))
+                    .isInstanceOf(PlacementException.class)
+                    .hasMessageContaining("rules are looser");
         }
     }
 

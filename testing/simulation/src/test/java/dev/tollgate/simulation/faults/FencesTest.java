@@ -11,6 +11,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,18 @@ class FencesTest {
 
         regions.complete(id);
         regions.stage.runFor(1);
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW40")
+    void aKeptLoanComesBackWhenItsBorrowerIsLost() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.loseAndFence(EU);
+        regions.keeps(id, 20);
+        regions.stage.world.group(NA).stop();
+        regions.stage.runFor(200);
         assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
     }
 
