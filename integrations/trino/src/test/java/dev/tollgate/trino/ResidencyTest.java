@@ -90,7 +90,8 @@ class ResidencyTest {
     @KnownBug("NEW48")
     void aViewOfATableFunctionIsNotTakenForOneOfNoTables() {
         bench.fra.views.put("hive.scratch.f", Set.of("hive.scratch.f"));
-        Router.Route route = bench.post(request("Query", "", "hive.scratch.f"), Map.of()).getNow(null);
+        Router.Route route =
+                bench.post(request("Query", "", "hive.scratch.f"), Map.of()).getNow(null);
         assertThat(route.errors()).isNotEmpty();
     }
 

@@ -138,8 +138,8 @@ record Refusals(Trial trial, Analyst analyst) {
 
         String columns = " SELECT id, customer_id, weight_kg, carrier";
         refused(
-                "FROM (" + HEAVY + " AND carrier = 'ant') INSERT OVERWRITE heavy" + columns
-                        + " INSERT INTO mine.saved" + columns,
+                "FROM (" + HEAVY + " AND carrier = 'ant') INSERT OVERWRITE heavy" + columns + " INSERT INTO mine.saved"
+                        + columns,
                 "a statement of its own");
         analyst.rows("SET spark.tollgate.maxUsd = 0");
         refused("INSERT OVERWRITE heavy " + HEAVY, "over_budget");
