@@ -45,6 +45,12 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Reading what users write](user-input.md)
 - [The Trino router](trino.md)
 - [Running Spark SQL where it was placed](spark.md)
+- [Comparing the Spark extension with plain Spark](spark-comparison.md)
+- [Cutting a Spark plan without changing its result](spark-cuts.md)
+- [Holding Spark's tasks to a site, whatever else Spark is told](spark-scheduling.md)
+- [Reserving a Spark statement by stages](spark-stages.md)
+- [Files that Spark opens without a plan](spark-unplanned-reads.md)
+- [Tests that became weaker, and leads not followed](review-leads.md)
 - [The relay](relay.md)
 - [Broken reads](relay-broken-reads.md)
 - [Telling an operator what is wrong, and what happened](activity.md)

@@ -97,6 +97,8 @@ class SiteWatchTest {
     @Test
     void postsThatNeverStartDoNotLockANewClusterOut() {
         bench.leases.siteCores = 100;
+        bench.fra.queries.clear();
+        bench.restart();
         bench.admit();
         bench.admit();
         CompletableFuture<Router.Route> next = bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of());

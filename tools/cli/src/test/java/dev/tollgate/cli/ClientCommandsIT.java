@@ -112,11 +112,12 @@ class ClientCommandsIT {
 
     @Test
     void theCommandOfAKilledRunIsStopped() throws Exception {
-        Launch run = startStubborn("killed@a", LONG_LEASE_S);
+        Launch run = startStubborn("killed@a", SHORT_LEASE_S);
         List<ProcessHandle> family = run.process.descendants().toList();
         try {
             run.process.destroyForcibly();
-            Poll.await(Duration.ofMinutes(2), () -> family.stream().allMatch(ProcessFamily::hasEnded));
+            Poll.await(Duration.ofMinutes(2), () -> state("killed@a") == Lease.State.EXPIRED);
+            assertThat(family).allMatch(ProcessFamily::hasEnded);
             assertChildIsGone("killed@a");
         } finally {
             family.forEach(ProcessHandle::destroyForcibly);

@@ -86,7 +86,8 @@ class AgainstExactSolverTest {
     @Test
     void refusesNothingThatFitsAnIdleEstateEvenAtNoValue() {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + 10 * CASES; seed++) {
-            Situation idle = RandomCases.of(seed).onIdleEstate();
+            Situation busy = RandomCases.of(seed);
+            Situation idle = new Situation(busy.estate(), busy.query(), EstateSnapshot.idle(busy.estate()));
             assertThat(plan(idle, new FixedCurve(1e9, 1, true), 0).getClass())
                     .as("seed %d", seed)
                     .isEqualTo(plan(idle, Bill.UNWEIGHTED, 0).getClass());
