@@ -48,6 +48,10 @@ class ResumeTest {
         Identity identity = Identity.of(Samples.charter(3), "eu");
         theirs = new DataFolder(root.resolve("theirs"), identity);
         ours = new DataFolder(root.resolve("ours"), identity);
+        listen();
+    }
+
+    private void listen() throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .directExecutor()
                 .addService(new CheckpointService(theirs, new Checkpoints(theirs)))
@@ -67,7 +71,7 @@ class ResumeTest {
         cutAfter = 11;
         assertThat(refill().attempt(10, null)).isNull();
 
-        cutAfter = Integer.MAX_VALUE;
+        heal();
         assertIsWhole(refill().attempt(10, null), 10);
         assertThat(piecesRead).hasValue(3 * PIECES_PER_TABLE + 1);
     }
@@ -98,7 +102,7 @@ class ResumeTest {
             }
         }
 
-        cutAfter = Integer.MAX_VALUE;
+        heal();
         assertIsWhole(refill().attempt(10, null), 10);
     }
 
@@ -112,6 +116,13 @@ class ResumeTest {
         Refill refill = refill();
         assertThat(refill.attempt(10, null)).isNull();
         assertThat(refill.progress()).contains("other's copy of 1.sst is damaged");
+    }
+
+    /** Requests that were on their way during the cut must not be served after it. */
+    private void heal() throws IOException, InterruptedException {
+        server.shutdownNow().awaitTermination();
+        cutAfter = Integer.MAX_VALUE;
+        listen();
     }
 
     private void assertIsWhole(Checkpoint copy, long index) throws IOException {
