@@ -8,6 +8,8 @@ Found by a tester that was a model, on real processes.
 
 **Cause.** `update NAME set` anywhere in the text was taken for an update, and the last target found was the one checked.
 
-**Fix.** The first target ends the search.
+**Fix.** At first, the first target ended the search. A query could still have a false one, which was then not looked up as a view. Now only a statement's first words say what it writes to.
 
-**Test.** A row of `ResidencyTest`. It was not run without the fix, the case has not been run again on real Trino, and no new tester has tried it.
+**Test.** Two rows of `ResidencyTest`, which both fail with the search as it was when the bug was found.
+
+**The first case again.** Its script holds on the real gateway and Trino: the write is refused.

@@ -14,6 +14,11 @@ interface Coordinator {
         }
     }
 
+    /** The tables and views that a view reads at any depth, and the texts of it and of those views. */
+    record Behind(Set<String> tables, Set<String> viewTexts) {
+        static final Behind NOTHING = new Behind(Set.of(), Set.of());
+    }
+
     /** Nothing listens at its address, so no query runs there. */
     final class NotRunning extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -32,8 +37,8 @@ interface Coordinator {
     /** Whether the router may view and kill that user's queries. Trino silently leaves any others out of its list. */
     CompletableFuture<Boolean> shows(String user);
 
-    /** All that a view reads, through other views too. Empty for a table, and for a name that the cluster lacks. */
-    CompletableFuture<Set<String>> tablesBehind(String name);
+    /** Nothing is behind a table, or a name that the cluster lacks. */
+    CompletableFuture<Behind> behind(String name);
 
     /** Runs a query that needs nothing but a worker. Fails if that has not ended in a minute. */
     CompletableFuture<?> runTrivialQuery();

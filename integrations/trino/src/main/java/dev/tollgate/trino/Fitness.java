@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -41,9 +42,9 @@ record Fitness(Statement statement, StatementNames names, Residency residency, F
         SiteWatch watch = watches.apply(site);
         List<CompletableFuture<?>> checks = new ArrayList<>(List.of(watch.sight.require(statement.user())));
         if (residency.anyRule() && statement.seesThroughViews()) {
-            for (String name : names.tables()) {
+            for (String name : names.mayBeViews()) {
                 if (!name.equals(names.target()) || statement.readsItsTarget()) {
-                    checks.add(watch.coordinator.tablesBehind(name).thenAccept(behind -> check(site, name, behind)));
+                    checks.add(watch.coordinator.behind(name).thenAccept(behind -> check(site, name, behind)));
                 }
             }
         }
@@ -55,14 +56,14 @@ record Fitness(Statement statement, StatementNames names, Residency residency, F
                                         .replaceFirst("\\.?$", "."));
     }
 
-    private void check(String site, String view, Set<String> behind) {
-        for (String table : behind) {
-            if (!residency.allows(table, site)) {
-                throw new RoutingRefusal("the view " + view + " reads a table whose allowed_sites leave it out");
+    private void check(String site, String view, Coordinator.Behind behind) {
+        Set<String> read = new TreeSet<>(behind.tables());
+        behind.viewTexts().forEach(text -> read.addAll(StatementNames.reachedByFunctionsIn(text, residency.catalog())));
+        for (String name : read) {
+            if (!residency.allowsAllUnder(name, site)) {
+                throw new RoutingRefusal("the view " + view + " can read a table whose allowed_sites leave it out");
             }
         }
-        if (names.target() != null) {
-            residency.checkWrite(names.target(), behind);
-        }
+        names.checkWrite(read, residency);
     }
 }

@@ -101,8 +101,8 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Set<String>> tablesBehind(String name) {
-        return standard(probes.tablesBehind(name));
+    public CompletableFuture<Behind> behind(String name) {
+        return standard(probes.behind(name));
     }
 
     @Override

@@ -38,6 +38,17 @@ final class OmittedTables {
     private static final Set<String> NO_CONNECTORS_FUNCTIONS =
             Set.of("sequence", "exclude_columns", "select", "values", "(");
 
+    private static final Set<String> BEFORE_QUERY = Set.of("select", "with", "table", "values", "(");
+
+    /** Those of ALTER TABLE EXECUTE that read no other table. */
+    private static final Set<String> UPKEEP = Set.of(
+            "optimize",
+            "optimize_manifests",
+            "expire_snapshots",
+            "remove_orphan_files",
+            "drop_extended_stats",
+            "rollback_to_snapshot");
+
     private static final Pattern SCHEMA_AND_TABLE =
             Pattern.compile("\\( (?:schema_name = > )?'(\\w+)' , (?:table_name = > )?'(\\w+)' [,)]");
 
@@ -52,7 +63,11 @@ final class OmittedTables {
     /** Named in a grant, or renamed. */
     final Set<String> schemas = new HashSet<>();
 
-    /** What gets rows, a definition or another's contents. A schema is given as a prefix, such as {@code hive.sales.*}. */
+    /** A prefix, any of whose tables a procedure could copy to the target. */
+    @Nullable
+    String copiedFrom;
+
+    /** What gets or loses rows, or gets a definition or another's contents. A schema is given as a prefix, such as {@code hive.sales.*}. */
     @Nullable
     String target;
 
@@ -111,20 +126,30 @@ final class OmittedTables {
         return statement.type().matches("Describe(In|Out)put") && !at(2).equals("(") ? name(2) : null;
     }
 
-    /** The table functions, other than Trino's own. One that is not qualified is given as it is written. */
-    Set<String> functions() {
-        Set<String> names = new HashSet<>();
+    /** Whether it is a query, or explains one. */
+    boolean isQuery() {
+        return BEFORE_QUERY.contains(at(explained()));
+    }
+
+    /** The table functions, other than Trino's own, each as the parts of its name. */
+    Set<List<String>> functions() {
+        Set<List<String>> names = new HashSet<>();
         for (int i = 2; i < tokens.size(); i++) {
-            if (at(i - 2).equals("table") && at(i - 1).equals("(") && after(i).equals("(")) {
-                List<String> parts = parts(i);
-                if (parts.size() > 1) {
-                    names.add(qualified(parts));
-                } else if (!NO_CONNECTORS_FUNCTIONS.contains(at(i))) {
-                    names.add(at(i));
-                }
+            if (at(i - 2).equals("table")
+                    && at(i - 1).equals("(")
+                    && after(i).equals("(")
+                    && (parts(i).size() > 1 || !NO_CONNECTORS_FUNCTIONS.contains(at(i)))) {
+                names.add(parts(i));
             }
         }
         return names;
+    }
+
+    /** Whether it is a CALL with arguments, which could be a statement for its catalog's own engine. */
+    boolean callsWithArguments() {
+        int start = explained();
+        return at(start).equals("call")
+                && !at(start + 2 * parts(start + 1).size() + 1).equals(")");
     }
 
     /**
@@ -150,9 +175,11 @@ final class OmittedTables {
         Set<String> names = new HashSet<>(certain);
         for (int i = 1; i < tokens.size(); i++) {
             String before = at(i - 1);
-            if (BEFORE_TABLE.contains(before) || BEFORE_TABLE_OR_COLUMN.contains(before) || before.equals("into")) {
+            if (BEFORE_TABLE.contains(before)
+                    || BEFORE_TABLE_OR_COLUMN.contains(before)
+                    || before.matches("into|update")) {
                 List<String> parts = parts(i);
-                if (parts.size() == 3 || BEFORE_TABLE.contains(before) || isInFrom(i)) {
+                if (parts.size() == 3 || BEFORE_TABLE.contains(before) || before.equals("update") || isInFrom(i)) {
                     names.add(qualified(parts));
                 }
             }
@@ -196,32 +223,39 @@ final class OmittedTables {
         return start;
     }
 
-    /** A statement names its target first. The same words later on are names. */
+    /** Only a statement's first words say what it writes to. The same words later on are names. */
     private void findTargets() {
-        for (int i = 1; i < tokens.size(); i++) {
-            String verb = at(i - 1);
-            if (verb.equals("update") && (after(i).equals("set") || after(i).equals("@"))) {
-                writes(i);
-                break;
-            } else if (verb.equals("table") && at(i - 2).equals("alter") && after(i).equals("execute")) {
-                certain.add(qualified(parts(i)));
-            } else if (verb.equals("into")
-                    && (at(i - 2).equals("insert") || at(i - 2).equals("merge"))) {
-                writes(i);
-                break;
-            }
-        }
         int start = explained();
-        if (at(start).equals("create") || at(start).equals("refresh")) {
-            int kind = start + 1;
-            while (at(kind).equals("or") || BEFORE_MADE.contains(at(kind))) {
-                kind++;
+        switch (at(start)) {
+            case "update" -> writes(start + 1);
+            case "insert", "merge", "delete" -> writes(start + 2);
+            case "create", "refresh" -> findMade(start + 1);
+            case "alter" -> {
+                findRenamed(at(start + 1).equals("materialized") ? start + 2 : start + 1);
+                findExecuted(start + 1);
             }
-            if (MADE.contains(at(kind))) {
-                writes(at(kind + 1).equals("if") && at(kind + 2).equals("not") ? kind + 4 : kind + 1);
+            default -> {}
+        }
+    }
+
+    private void findMade(int first) {
+        int kind = first;
+        while (at(kind).equals("or") || BEFORE_MADE.contains(at(kind))) {
+            kind++;
+        }
+        if (MADE.contains(at(kind))) {
+            writes(at(kind + 1).equals("if") && at(kind + 2).equals("not") ? kind + 4 : kind + 1);
+        }
+    }
+
+    /** A procedure such as {@code add_files_from_table} names its source in strings. */
+    private void findExecuted(int kind) {
+        if (at(kind).equals("table") && after(kind + 1).equals("execute")) {
+            writes(kind + 1);
+            List<String> table = parts(kind + 1);
+            if (!UPKEEP.contains(name(kind + 1 + 2 * table.size()))) {
+                copiedFrom = inSession(table).get(0) + ".*";
             }
-        } else if (at(start).equals("alter")) {
-            findRenamed(at(start + 1).equals("materialized") ? start + 2 : start + 1);
         }
     }
 
@@ -322,7 +356,7 @@ final class OmittedTables {
         return scopes != null && scopes.stream().noneMatch(scope -> scope.from() <= position && position <= scope.to());
     }
 
-    private String qualified(List<String> parts) {
+    String qualified(List<String> parts) {
         return String.join(".", inSession(parts));
     }
 

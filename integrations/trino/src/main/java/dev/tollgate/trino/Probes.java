@@ -2,6 +2,7 @@ package dev.tollgate.trino;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tollgate.trino.Coordinator.Behind;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,6 +27,10 @@ final class Probes {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration PATIENCE_FOR_WORKERS = Duration.ofMinutes(1);
     private static final Set<String> ABSENT = Set.of("TABLE_NOT_FOUND", "SCHEMA_NOT_FOUND", "CATALOG_NOT_FOUND");
+
+    /** Trino's word for a table that it redirects to another catalog. */
+    private static final String OTHER_CONNECTORS = "UNSUPPORTED_TABLE_TYPE";
+
     private static final int MOST_NAME_PARTS = 8;
 
     /** It is no SQL, so it fails whether or not the router may act for the user. Trino lists it as the user's. */
@@ -56,15 +62,15 @@ final class Probes {
     }
 
     /** The gateway joins a name's parts with dots, which the parts may hold too. So each reading is tried. */
-    Future<Set<String>> tablesBehind(String name) {
+    Future<Behind> behind(String name) {
         List<String> parts = List.of(name.split("\\.", -1));
         if (parts.size() > MOST_NAME_PARTS) {
             return Future.failedFuture(new RoutingRefusal(name + " has too many dots."));
         }
-        List<Future<Set<String>>> readings = new ArrayList<>();
+        List<Future<Behind>> readings = new ArrayList<>();
         for (int schema = 1; schema < parts.size(); schema++) {
             for (int table = schema + 1; table < parts.size(); table++) {
-                readings.add(behind(Stream.of(
+                readings.add(behindQuoted(Stream.of(
                                 parts.subList(0, schema),
                                 parts.subList(schema, table),
                                 parts.subList(table, parts.size()))
@@ -73,9 +79,13 @@ final class Probes {
             }
         }
         return Future.all(readings)
-                .map(all -> readings.stream()
-                        .flatMap(reading -> reading.result().stream())
-                        .collect(Collectors.toSet()));
+                .map(all -> new Behind(union(readings, Behind::tables), union(readings, Behind::viewTexts)));
+    }
+
+    private static Set<String> union(List<Future<Behind>> readings, Function<Behind, Set<String>> part) {
+        return readings.stream()
+                .flatMap(reading -> part.apply(reading.result()).stream())
+                .collect(Collectors.toSet());
     }
 
     Future<?> runTrivialQuery() {
@@ -90,28 +100,37 @@ final class Probes {
     }
 
     /** Trino says what kind a name is before it checks any right. A view's text lacks the schema that it was made in. */
-    private Future<Set<String>> behind(String quoted) {
+    private Future<Behind> behindQuoted(String quoted) {
         return run("SHOW CREATE VIEW " + quoted, Map.of(), PATIENCE)
                 .compose(kind -> ABSENT.contains(kind.errorName())
                                 || (kind.errorName().equals("NOT_SUPPORTED")
                                         && kind.message().endsWith("' is a table, not a view"))
-                        ? Future.succeededFuture(Set.of())
+                        ? Future.succeededFuture(Behind.NOTHING)
                         : run("SELECT 1 FROM " + quoted + " LIMIT 0", Map.of(), PATIENCE)
-                                .compose(this::referenced));
+                                .compose(read ->
+                                        referenced(read, kind.errorName().equals(OTHER_CONNECTORS))));
     }
 
-    private Future<Set<String>> referenced(Outcome read) {
+    /** Trino's record lists no table function, so those are known only from the views' texts. */
+    private Future<Behind> referenced(Outcome read, boolean isTable) {
         if (!read.error.isMissingNode()) {
             return Future.failedFuture(new RoutingRefusal(read.message()));
         }
         return info(read).map(reply -> {
             Set<String> names = new TreeSet<>();
+            Set<String> texts = new TreeSet<>();
             for (JsonNode table : json(reply.ok()).required("referencedTables")) {
                 names.add(Stream.of("catalog", "schema", "table")
                         .map(part -> table.required(part).asText())
                         .collect(Collectors.joining(".")));
+                if (table.hasNonNull("viewText")) {
+                    texts.add(table.get("viewText").asText());
+                }
             }
-            return names;
+            if (texts.isEmpty() && !isTable) {
+                throw new RoutingRefusal("its Trino does not give the text of a view that the statement reads");
+            }
+            return new Behind(names, texts);
         });
     }
 

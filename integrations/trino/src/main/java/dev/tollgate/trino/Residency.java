@@ -4,6 +4,8 @@ import dev.tollgate.model.Catalog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What a catalog's {@code allowed_sites} permit. {@code anyRule} is whether any table has them. */
@@ -26,7 +28,7 @@ record Residency(Catalog catalog, boolean anyRule) {
      * {@code .*} stands for all that is under it.
      */
     void checkWrite(String target, Collection<String> sources) {
-        List<Catalog.Table> kept = catalog.entries(target);
+        List<Catalog.Table> kept = catalog.covers(target) ? under(target).toList() : List.of();
         for (String source : sources) {
             if (!Catalog.normal(source).equals(Catalog.normal(target))
                     && under(source)
@@ -36,6 +38,28 @@ record Residency(Catalog catalog, boolean anyRule) {
                 throw new RoutingRefusal("It would take " + source + " outside its allowed_sites, through " + target
                         + ". Use a name whose allowed_sites are within those.");
             }
+        }
+    }
+
+    /** As {@link #checkWrite}, for a target that could be any. */
+    void checkWriteAnywhere(Collection<String> sources) {
+        for (String source : sources) {
+            if (under(source).anyMatch(table -> table.allowedSites() != null)) {
+                throw new RoutingRefusal("The router cannot tell what this kind of statement writes to, and " + source
+                        + " has allowed_sites.");
+            }
+        }
+    }
+
+    /** Refuses what could copy any table under the prefix to any other, unless all have the same allowed sites. */
+    void checkMixing(String prefix) {
+        long kinds = under(prefix)
+                .map(table -> Optional.ofNullable(table.allowedSites()).map(Set::copyOf))
+                .distinct()
+                .count();
+        if (kinds > 1) {
+            throw new RoutingRefusal("The procedure could copy rows between the tables of " + prefix
+                    + ", whose allowed_sites differ. Use a statement that names its tables.");
         }
     }
 

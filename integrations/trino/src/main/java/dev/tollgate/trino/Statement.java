@@ -136,7 +136,12 @@ record Statement(
 
     /** Whether it can show or copy the rows or statistics of a view's tables. A broken view can still be dropped. */
     boolean seesThroughViews() {
-        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView");
+        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView|Rename.*View");
+    }
+
+    /** Types that are not listed may, so a new one is not trusted with a table that has {@code allowed_sites}. */
+    boolean mayWriteRows() {
+        return !touchesOnlyMetadata() && !type.matches("Query|Analyze|TruncateTable|Call|CreateCatalog");
     }
 
     /** Whether what it writes to can be a view that is there already. */

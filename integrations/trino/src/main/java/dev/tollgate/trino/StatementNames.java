@@ -2,6 +2,7 @@ package dev.tollgate.trino;
 
 import dev.tollgate.model.Catalog;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -12,16 +13,22 @@ import org.jspecify.annotations.Nullable;
  * What a statement touches.
  *
  * @param tables all that it names, each of which the catalog covers
- * @param confining those, and any schemas and other names whose {@code allowed_sites} it must keep to
- * @param catalogs prefixes, any of whose tables a function or procedure that it calls could reach
+ * @param mayBeViews those, and any other words that could name a view
+ * @param confining the tables, and any schemas and other names whose {@code allowed_sites} it must keep to
+ * @param catalogs what the functions and procedures that it calls could reach: a prefix stands for any of its tables
  * @param target what it writes to, makes or renames something to, if anything
+ * @param targetUnknown whether it may write rows, and the router cannot tell where
+ * @param callsFreely whether it calls a procedure that could copy any table of its catalog to any other
  * @param unread whether it is about a prepared statement that the router cannot read
  */
 record StatementNames(
         SortedSet<String> tables,
+        SortedSet<String> mayBeViews,
         SortedSet<String> confining,
         SortedSet<String> catalogs,
         @Nullable String target,
+        boolean targetUnknown,
+        boolean callsFreely,
         boolean unread) {
     static StatementNames of(Statement statement, Catalog catalog) {
         OmittedTables omitted = new OmittedTables(statement);
@@ -51,19 +58,50 @@ record StatementNames(
         if (called != null) {
             (called.endsWith(".*") ? catalogs : confining).addAll(named(Stream.of(called)));
         }
+        catalogs.addAll(named(Stream.ofNullable(omitted.copiedFrom)));
         String described = omitted.describedStatement();
         String prepared = described == null ? "" : statement.prepared(described);
         if (prepared != null && !prepared.isEmpty()) {
             confining.addAll(named(new OmittedTables(statement.withSql(prepared)).anyNames().stream()));
+            catalogs.addAll(reachedByFunctionsIn(prepared, catalog));
         }
-        return new StatementNames(tables, confining, catalogs, omitted.target, prepared == null);
+        return new StatementNames(
+                tables,
+                named(Stream.concat(tables.stream(), omitted.possible.stream())),
+                confining,
+                catalogs,
+                omitted.target,
+                omitted.target == null && statement.mayWriteRows() && !omitted.isQuery(),
+                omitted.callsWithArguments(),
+                prepared == null);
+    }
+
+    /**
+     * What the table functions in a view's text can read, as names and prefixes. The text does not say in which catalog,
+     * or on which path, Trino looks for one with less than its full name.
+     */
+    static SortedSet<String> reachedByFunctionsIn(String sql, Catalog catalog) {
+        Statement text = new Statement("", sql, "", List.of(), List.of(), "", "", "");
+        return named(new OmittedTables(text)
+                .functions().stream()
+                        .map(parts -> parts.size() < 3 ? "*" : reachedBy(String.join(".", parts), catalog)));
+    }
+
+    /** Throws if it would put what it reads of those names and prefixes where that may not be. */
+    void checkWrite(Collection<String> sources, Residency residency) {
+        if (target != null) {
+            residency.checkWrite(target, sources);
+        } else if (targetUnknown) {
+            residency.checkWriteAnywhere(sources);
+        }
     }
 
     /** Of those sites, the ones that may run it, as far as its own words show. Throws if there is none. */
     List<String> allowedAmong(List<String> sites, Residency residency) {
-        if (target != null) {
-            residency.checkWrite(target, confining);
-            residency.checkWrite(target, catalogs);
+        checkWrite(confining, residency);
+        checkWrite(catalogs, residency);
+        if (callsFreely) {
+            catalogs.forEach(residency::checkMixing);
         }
         List<String> allowed = sites.stream()
                 .filter(site -> confining.stream().allMatch(name -> residency.allows(name, site)))
@@ -80,24 +118,28 @@ record StatementNames(
         return allowed;
     }
 
-    /** A table function may pass any query on to its catalog, unless its own entry says where it may run. */
     private static SortedSet<String> reachedByFunctions(OmittedTables omitted, Catalog catalog) {
-        List<String> prefixes = new ArrayList<>();
-        for (String function : omitted.functions()) {
-            if (function.startsWith("\"") || !function.contains(".")) {
-                throw new RoutingRefusal("Trino would look for the table function " + function
+        List<String> reached = new ArrayList<>();
+        for (List<String> function : omitted.functions()) {
+            if (function.size() == 1) {
+                throw new RoutingRefusal("Trino would look for the table function " + function.get(0)
                         + " on the session's path, which the gateway ignores. Give its full name.");
             }
-            if (catalog.entries(function).stream()
-                    .noneMatch(entry -> entry.name().equals(function))) {
-                prefixes.add(function.substring(0, function.indexOf('.')) + ".*");
-            }
+            reached.add(reachedBy(omitted.qualified(function), catalog));
         }
-        return named(prefixes.stream());
+        return named(reached.stream());
     }
 
+    /** A table function may pass any query on to its catalog, unless its own entry says where it may run. */
+    private static String reachedBy(String function, Catalog catalog) {
+        return catalog.entries(function).stream().anyMatch(entry -> entry.name().equals(function))
+                ? function
+                : function.substring(0, function.indexOf('.')) + ".*";
+    }
+
+    /** A name with more dots only looks like one of Trino's own: its schema or table holds a dot. */
     private static SortedSet<String> named(Stream<String> names) {
-        return new TreeSet<>(names.filter(name -> !Catalog.isMetadata(name))
+        return new TreeSet<>(names.filter(name -> !Catalog.isMetadata(name) || name.split("\\.", -1).length > 3)
                 .map(Catalog::normal)
                 .toList());
     }

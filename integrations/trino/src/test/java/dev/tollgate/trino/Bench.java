@@ -35,6 +35,12 @@ final class Bench {
               - {name: hive.sales.pay, sites: [fra], gb: 10, allowed_sites: [fra]}
               - {name: hive.us.*, sites: [iad], gb: 5, allowed_sites: [iad]}
               - {name: hive.scratch.*, sites: [fra], gb: 1}
+              - {name: pg.*, sites: [iad], gb: 1, allowed_sites: [iad]}
+              - {name: ice.system.harmless, sites: [fra], gb: 1}
+              - {name: ice.*, sites: [fra], gb: 1}
+              - {name: ice.mixed.*, sites: [iad], gb: 1, allowed_sites: [iad]}
+              - {name: ice.mixed.open, sites: [fra], gb: 1}
+              - {name: ice.us.*, sites: [iad], gb: 1, allowed_sites: [iad]}
               - {name: hive.web.*, sites: [iad], gb: 1000}
             """, Catalog.class);
 
@@ -45,6 +51,7 @@ final class Bench {
         final Set<String> hiddenUsers = new HashSet<>();
         final Set<String> inUnknownState = new HashSet<>();
         final Map<String, Set<String>> views = new HashMap<>();
+        final Map<String, String> viewTexts = new HashMap<>();
         CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
         final List<String> killed = new ArrayList<>();
 
@@ -83,11 +90,11 @@ final class Bench {
         }
 
         @Override
-        public CompletableFuture<Set<String>> tablesBehind(String name) {
+        public CompletableFuture<Behind> behind(String name) {
             Set<String> behind = views.getOrDefault(name, Set.of());
             return behind == null
                     ? CompletableFuture.failedFuture(new RoutingRefusal("Access Denied"))
-                    : CompletableFuture.completedFuture(behind);
+                    : CompletableFuture.completedFuture(new Behind(behind, Set.of(viewTexts.getOrDefault(name, ""))));
         }
 
         @Override

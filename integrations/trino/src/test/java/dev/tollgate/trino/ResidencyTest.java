@@ -3,7 +3,6 @@ package dev.tollgate.trino;
 import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.testing.KnownBug;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -54,12 +53,38 @@ class ResidencyTest {
             Call                | CALL system.execute(query => 'DELETE FROM us.p')     |                          | hive.*
             Call                | CALL hive.system.sync_partition_metadata('us', 'p', 'FULL') |                   | iad
             Call                | CALL system.vacuum(schema_name => 'web', table_name => 'c') |                   | fra
+            Delete              | DELETE FROM scratch.t WHERE a IN (TABLE us.p)        | hive.scratch.t hive.us.p | outside its allowed_sites
+            Delete              | DELETE FROM scratch.t WHERE a IN (TABLE scratch.v)   | hive.scratch.t hive.scratch.v | outside its allowed_sites
+            Delete              | DELETE FROM us.p WHERE a IN (TABLE scratch.t)        | hive.scratch.t hive.us.p | iad
+            ExplainAnalyze      | EXPLAIN ANALYZE DELETE FROM scratch.t WHERE (TABLE us.p) | hive.scratch.t hive.us.p | outside its allowed_sites
+            ExplainAnalyze      | EXPLAIN ANALYZE TABLE us.p                           | hive.us.p                | iad
+            Merge               | MERGE INTO scratch.t USING us.p ON true WHEN MATCHED THEN DELETE | hive.scratch.t hive.us.p | outside its allowed_sites
+            Query               | SELECT 1 FROM scratch.t update scratch.v set         | hive.scratch.t hive.scratch.v | iad
+            Analyze             | ANALYZE us.p                                         | hive.us.p                | iad
+            Copy                | COPY us.p TO scratch.t                               | hive.us.p                | cannot tell what
+            Copy                | COPY scratch.v TO scratch.t                          | hive.scratch.v           | cannot tell what
+            Copy                | COPY scratch.u TO scratch.t                          | hive.scratch.u           | fra
+            TableExecute        | ALTER TABLE ice.s.t EXECUTE optimize                 |                          | fra
+            TableExecute        | ALTER TABLE ice.s.t EXECUTE optimize WHERE (TABLE us.p) | hive.us.p             | outside its allowed_sites
+            TableExecute        | ALTER TABLE ice.s.t EXECUTE add_files_from_table('us', 'p') |                   | outside its allowed_sites
+            TableExecute        | ALTER TABLE ice.us.t EXECUTE add_files_from_table('us', 'p') |                  | iad
+            Call                | CALL ice.system.execute('INSERT INTO s.t TABLE us.p') |                         | allowed_sites differ
+            Call                | CALL ice.system.flush_metadata_cache()               |                          | iad
+            Call                | CALL pg.system.execute('DELETE FROM p')              |                          | iad
+            RenameSchema        | ALTER SCHEMA ice.us RENAME TO mixed                  |                          | outside its allowed_sites
+            RenameView          | ALTER VIEW scratch.v RENAME TO w                     | hive.scratch.v hive.scratch.w | outside its allowed_sites
+            Query               | TABLE us."a.information_schema.b"                    | hive.us.a.information_schema.b | iad
+            Query               | WITH u AS (SELECT * FROM (u)) TABLE u                |                          | iad
+            Query               | TABLE scratch.f                                      | hive.scratch.f           | iad
+            CreateTableAsSelect | CREATE TABLE scratch.n AS TABLE scratch.f            | hive.scratch.n hive.scratch.f | outside its allowed_sites
             DropTable           | DROP TABLE unlisted.t                                | hive.unlisted.t          | does not say where
             """)
     void aStatementKeepsToTheAllowedSitesOfAllThatItTouches(String type, String sql, String tables, String outcome) {
         for (Bench.FakeCoordinator cluster : Set.of(bench.fra, bench.iad)) {
             cluster.views.put("hive.scratch.v", Set.of("hive.scratch.v", "hive.us.p"));
             cluster.views.put("hive.scratch.secret", null);
+            cluster.views.put("hive.sales.u", Set.of("hive.us.p"));
+            cluster.viewTexts.put("hive.scratch.f", "SELECT * FROM TABLE(pg.system.query('TABLE p'))");
         }
         String prepared = "p=" + encoded("SELECT a, b FROM web.c, us.p") + ", long=$zstd:KLUv, open="
                 + encoded("SELECT a, pay FROM web.c");
@@ -85,14 +110,26 @@ class ResidencyTest {
                 .endsWith("iad");
     }
 
-    /** For a view of a table function, Trino lists no table but the view. */
-    @Test
-    @KnownBug("NEW48")
-    void aViewOfATableFunctionIsNotTakenForOneOfNoTables() {
-        bench.fra.views.put("hive.scratch.f", Set.of("hive.scratch.f"));
-        Router.Route route =
-                bench.post(request("Query", "", "hive.scratch.f"), Map.of()).getNow(null);
-        assertThat(route.errors()).isNotEmpty();
+    /** For a view of a table function, Trino lists no table but the view. An empty outcome is a refusal. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            TABLE(pg.system.query(query => 'TABLE p'))                              | iad
+            TABLE /* ( */ ("PG" . system."query" ('TABLE p'))                       | iad
+            TABLE(exclude_columns(TABLE(SELECT * FROM TABLE(pg.system.query('')))))  | iad
+            TABLE(ice.system.harmless())                                            | fra
+            TABLE(sequence(1, 3))                                                   | fra
+            TABLE(system.builtin.sequence(1, 3))                                    | fra
+            (VALUES 'TABLE(pg.system.query())')                                     | fra
+            TABLE(query('TABLE p'))                                                 |
+            TABLE(system.query('TABLE p'))                                          |
+            TABLE(hive.system.query('TABLE p'))                                     |
+            """)
+    void aViewOfATableFunctionIsNotTakenForOneOfNoTables(String source, String site) {
+        for (Bench.FakeCoordinator cluster : Set.of(bench.fra, bench.iad)) {
+            cluster.viewTexts.put("hive.scratch.f", "SELECT * FROM " + source);
+        }
+        assertThat(bench.route(request("Query", "", "hive.scratch.f")).routingGroup())
+                .isEqualTo(site == null ? "" : Router.groupOf(site));
     }
 
     private static String encoded(String sql) {
