@@ -87,6 +87,24 @@ def test_a_submitted_query_can_be_resumed(client: Client) -> None:
     assert lease_state(client, asked) == "completed"
 
 
+def test_a_resumed_query_is_replaced_only_by_its_holder(client: Client) -> None:
+    asked, grown = query(), query()
+    client.submit(asked)
+    with client.resume(asked["id"]) as reservation:
+        assert client.submit({**query(), "replaces": asked["id"]}).reason == "not_held"
+        reservation.replace(grown)
+    assert lease_state(client, grown) == "completed"
+
+
+def test_an_earlier_holder_that_is_refused_its_replacement_ends_nothing(client: Client) -> None:
+    asked = query()
+    with pytest.raises(NotAdmitted), client.reserve(asked) as earlier:
+        client._calls.resume(asked["id"], "successor")
+        earlier.replace(query())
+    assert lease_state(client, asked) == "held"
+    client.cancel(asked["id"])
+
+
 def test_a_block_grows_and_keeps_what_it_has_if_it_cannot(client: Client) -> None:
     small, large = query(cores=60), query(cores=100)
     with client.reserve(small) as reservation:

@@ -39,13 +39,14 @@ class Holders:
         # By process and ID, so that a repeat is the same holder, and a forked child's is not.
         self._unanswered: dict[tuple[int, str], _Unanswered] = {}
 
-    def admit(self, query: Query) -> Held:
+    def admit(self, query: Query, resumed_as: str | None = None) -> Held:
+        """A query that replaces a resumed one must bear the name under which that was resumed."""
         query_id = query.get("id", "")
         path_of(query_id)
         encode(query)
         labels = dict(query.get("labels") or {})
         given = labels.pop(HOLDER_LABEL, None)
-        holder = given or self._name_for(query_id)
+        holder = resumed_as or given or self._name_for(query_id)
         lease_s = query.get("lease_s") or DEFAULT_LEASE_S
         withdraw = partial(self._withdraw, query_id, holder)
         try:
@@ -59,7 +60,7 @@ class Holders:
             raise NotAdmitted(self.calls.submit({**query, "labels": labels}).record) from None
         except Unavailable:
             # A caller that names the holder itself may repeat the call in another process.
-            if not given:
+            if holder != given:
                 self._keep_for_repeat(_Unanswered(query_id, holder), lease_s + (query.get("max_wait_s") or 0))
             raise
         except TollgateError:

@@ -62,7 +62,7 @@ class Reservation:
     def replace(self, query: Query) -> None:
         """Moves, grows or shrinks: reserves the query, which needs a new ID, in place of this one.
 
-        `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is still held.
+        `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is still held, unless it is lost.
         """
         if os.getpid() != self._pid:
             raise RuntimeError("Only the process that made a reservation can replace it.")
@@ -70,10 +70,16 @@ class Reservation:
         replaced = self.id
         self._replacing = True
         try:
-            held = self._holders.admit({**query, "replaces": replaced})
+            held = self._holders.admit({**query, "replaces": replaced}, self._resumed_as)
             with self._changed:
                 self._lose_if_late()
                 self._take(held)
+        except NotAdmitted as refusal:
+            if refusal.record.reason == "not_held":
+                with self._changed:
+                    self._released = True
+                    self._lose("The lease has ended, or another holder has resumed the query.")
+            raise
         finally:
             with self._changed:
                 self._replacing = False
@@ -151,6 +157,7 @@ class Reservation:
         # The placement's sites and links that did not answer, as of the last renewal.
         self.down = record.down
         self._holder = held.holder
+        self._resumed_as = record.resumed_by
         self._released = False
         self._promised_until = held.answer.promised_until
         if not self._over:

@@ -45,9 +45,10 @@ final class Holders {
         return new Handout(loop, beforeTheCaller);
     }
 
-    Handout reserve(Query query, Handout handout) {
-        String given = query.labels().get(Holder.LABEL);
-        String holder = given != null ? given : withdrawals.holderFor(query.id());
+    /** A query that replaces a resumed one must bear the name under which that was resumed. */
+    Handout reserve(Query query, @Nullable String resumedAs, Handout handout) {
+        String given = resumedAs == null ? query.labels().get(Holder.LABEL) : null;
+        String holder = resumedAs != null ? resumedAs : given != null ? given : withdrawals.holderFor(query.id());
         Query named = Holder.named(query, holder);
         Call submit = Call.submit(named);
         CompletableFuture<Reservation> decided = submit.answer.thenCompose(reply -> reply.status() == 409

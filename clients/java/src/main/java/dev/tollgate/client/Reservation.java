@@ -6,6 +6,7 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Reasons;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -118,7 +119,9 @@ public final class Reservation implements AutoCloseable {
         Handout answer = client.holders.handout(this::succeededBy);
         var unused = answer.dropped.thenAccept(lost::complete);
         replacement = answer;
-        return client.holders.reserve(next.withReplaces(id()), answer);
+        Lease lease = record.lease();
+        String resumedAs = lease != null && lease.resumed() != null ? holder : null;
+        return client.holders.reserve(next.withReplaces(id()), resumedAs, answer);
     }
 
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
@@ -223,6 +226,10 @@ public final class Reservation implements AutoCloseable {
             abandon();
             // The cluster keeps this one's room until it knows that the holder has heard.
             var unused = client.complete(id(), null).thenApply(latest -> record = latest);
+        } else if (next.record.decision() instanceof Decision.Rejection no
+                && no.reason().equals(Reasons.NOT_HELD)) {
+            own = false;
+            lose("The lease has ended, or another holder has resumed the query.");
         }
     }
 

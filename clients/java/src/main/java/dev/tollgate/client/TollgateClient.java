@@ -68,7 +68,7 @@ public final class TollgateClient implements AutoCloseable {
      * the future withdraws the query.
      */
     public CompletableFuture<Reservation> reserve(Query query) {
-        return holders.reserve(query, holders.handout(decided -> {}));
+        return holders.reserve(query, null, holders.handout(decided -> {}));
     }
 
     /** As {@link #reserve}, but every caller with this ID and query is told that it may run. */

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Reasons;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.List;
@@ -145,6 +148,26 @@ class HolderTest extends ClientRig {
         assertThat(client().blocking().resume("q").mayRun()).isTrue();
         assertThat(loop.micros()).isBetween(aloneUs, aloneUs + 1_000_000);
         assertThat(first.ops().stream().filter("renew"::equals)).hasSizeGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void theReplacementOfAResumedQueryBearsItsHoldersName() {
+        first.script = (op, id) -> id.equals("q") ? resumed(id, first.resumedBy.get(id), 0) : FakeNode.held(id, 30);
+        loop.await(client().blocking().resume("q").replace(query("grown")));
+        assertThat(first.queries.get("grown").at("/labels/tollgate.holder").asText())
+                .isEqualTo(first.resumedBy.get("q"));
+    }
+
+    @Test
+    void aHolderWhoseReplacementIsNotHeldHasLostItsLeaseAndEndsNothing() {
+        try (Reservation reservation = client().blocking().reserve(query("q"))) {
+            Decision no = new Decision.Rejection("grown", Reasons.NOT_HELD, false, null, List.of(), "Resumed.");
+            first.script = (op, id) -> Future.succeededFuture(new FakeNode.Answer(200, new QueryRecord(no, null), 0));
+            loop.await(reservation.replace(query("grown")));
+            assertThat(reservation.lost()).isDone();
+        }
+        loop.pass(1000);
+        assertThat(first.endings()).isEmpty();
     }
 
     @Test

@@ -42,8 +42,13 @@ public sealed interface Request {
     @JsonTypeName("Complete")
     record Complete(String id, @Nullable Actual actual) implements Request, OfId {}
 
+    /** If it names a holder, it ends nothing that another has resumed. */
     @JsonTypeName("Cancel")
-    record Cancel(String id) implements Request, OfId {}
+    record Cancel(String id, @Nullable String holder) implements Request, OfId {
+        public Cancel(String id) {
+            this(id, null);
+        }
+    }
 
     @JsonTypeName("Quote")
     record Quote(Query query) implements Request {}

@@ -78,7 +78,12 @@ public sealed interface Entry {
 
     record Complete(String id, @Nullable Actual actual) implements Entry {}
 
-    record Cancel(String id) implements Entry {}
+    /** If it names a holder, it only reads a lease that another has resumed. */
+    record Cancel(String id, @Nullable String holder) implements Entry {
+        public Cancel(String id) {
+            this(id, null);
+        }
+    }
 
     /** Moves lease time on, by at most {@link Ledger#MAX_TICK_MS}. */
     record Tick(long elapsedMs) implements Entry {}

@@ -91,15 +91,28 @@ final class Leases {
     }
 
     /**
-     * No promise reaches past the deadline, and earlier holders learn from each later answer that it promises them nothing.
+     * Earlier holders learn from each later answer that it promises them nothing.
      *
-     * @param hadHolder whether its submitter said that it would run the query itself
+     * @param promisedMs the lease time past which none of their promises reaches
      */
-    void resume(Held held, String holder, boolean hadHolder) {
-        Snapshot.Resumption last = held.resumption;
-        if (last == null || !last.holder().equals(holder)) {
-            held.resumption = new Snapshot.Resumption(holder, last != null || hadHolder ? held.deadlineMs : clockMs);
+    void resume(Held held, String holder, long promisedMs) {
+        if (held.resumption == null || !held.resumption.holder().equals(holder)) {
+            held.resumption = new Snapshot.Resumption(holder, promisedMs);
         }
+    }
+
+    /** Never for a caller that names no holder. */
+    boolean isResumedByAnother(String id, @Nullable String holder) {
+        Held held = byId.get(id);
+        return holder != null
+                && held != null
+                && held.resumption != null
+                && !held.resumption.holder().equals(holder);
+    }
+
+    boolean awaitsEarlierHolders(String id) {
+        Held held = byId.get(id);
+        return held != null && held.resumption != null && held.resumption.aloneAtMs() > clockMs;
     }
 
     void pin(Held held, long untilMs) {

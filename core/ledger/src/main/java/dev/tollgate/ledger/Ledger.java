@@ -17,6 +17,7 @@ import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,10 +158,10 @@ public final class Ledger {
         } else if (entry instanceof Entry.Resume resume) {
             return resume(resume.id(), resume.holder());
         } else if (entry instanceof Entry.Complete complete) {
-            replaced.heardOf(complete.id());
+            heardOf(complete.id());
             return end(complete.id(), Lease.State.COMPLETED, complete.actual());
         } else if (entry instanceof Entry.Cancel cancel) {
-            return cancel(cancel.id());
+            return leases.isResumedByAnother(cancel.id(), cancel.holder()) ? read(cancel.id()) : cancel(cancel.id());
         } else if (entry instanceof Entry.Tick tick) {
             return tick(tick.elapsedMs());
         } else if (entry instanceof Entry.Lent lent) {
@@ -235,9 +236,9 @@ public final class Ledger {
         }
         claims =
                 claims.plus(TenantClaims.ofPools(accounts.estate(), tenant, admission.placement(), admit.guaranteed()));
-        Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query.tenant());
+        Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query);
         if (query.replaces() != null && old == null) {
-            return new Outcome.Refused("the query that it replaces is not held by its tenant");
+            return new Outcome.Refused("the query that it replaces is not held by its tenant, or has another holder");
         }
         long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
         long billed = TenantClaims.microUsd(admission.placement()) - paid;
@@ -290,9 +291,13 @@ public final class Ledger {
         accounts.reserve(claims);
     }
 
-    private Leases.@Nullable Held replaceable(String id, String tenant) {
+    private Leases.@Nullable Held replaceable(String id, Query next) {
         Leases.Held held = live(id);
-        return held != null && requireNonNull(decided(held).query()).tenant().equals(tenant) ? held : null;
+        return held != null
+                        && requireNonNull(decided(held).query()).tenant().equals(next.tenant())
+                        && held.stored().mayBeReplacedBy(next, leases.clockMs())
+                ? held
+                : null;
     }
 
     private Outcome reject(@Nullable Query query, Decision.Rejection rejection) {
@@ -318,7 +323,7 @@ public final class Ledger {
     }
 
     private Outcome renew(String id) {
-        replaced.heardOf(id);
+        heardOf(id);
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
@@ -328,14 +333,32 @@ public final class Ledger {
         return read(id);
     }
 
+    /** A new holder that is waiting for the earlier ones does not speak for them. */
+    private void heardOf(String id) {
+        if (!leases.awaitsEarlierHolders(id)) {
+            replaced.heardOf(id);
+        }
+    }
+
+    /** An earlier holder may not have heard of this query, and still run one that it replaced. */
     private Outcome resume(String id, String holder) {
         Leases.Held held = live(id);
         if (held != null) {
-            leases.resume(
-                    held, holder, Holder.isNamed(requireNonNull(decided(held).query())));
+            long promisedMs = Stream.concat(Stream.of(held.stored()), replaced.predecessorsOf(id).stream())
+                    .filter(this::hadHolder)
+                    .mapToLong(Snapshot.HeldLease::deadlineMs)
+                    .reduce(leases.clockMs(), Math::max);
+            leases.resume(held, holder, promisedMs);
             changed.add(held.stored());
         }
         return renew(id);
+    }
+
+    /** Whether it was resumed, or its submitter said that it would run the query itself. */
+    private boolean hadHolder(Snapshot.HeldLease lease) {
+        return lease.resumption() != null
+                || Holder.isNamed(
+                        requireNonNull(requireNonNull(history.find(lease.id())).query()));
     }
 
     private Outcome pin(String id, long untilMs) {

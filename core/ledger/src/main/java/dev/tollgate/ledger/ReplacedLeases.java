@@ -92,7 +92,7 @@ final class ReplacedLeases {
         return held.claims.max(most(predecessorsOf(held.id).stream()));
     }
 
-    private List<HeldLease> predecessorsOf(String id) {
+    List<HeldLease> predecessorsOf(String id) {
         Line line = lineOf(id);
         return line == null
                 ? List.of()

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Query;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,12 @@ public record Snapshot(
         /** For one of its borrowed quotas. */
         public boolean restsOnShareOf(int quota) {
             return onShares().amountOf(quota) > 0;
+        }
+
+        /** Once it has been resumed, only its last holder may replace it, and only when no earlier one can be running. */
+        public boolean mayBeReplacedBy(Query next, long clockMs) {
+            return resumption == null
+                    || (resumption.holder.equals(next.labels().get(Holder.LABEL)) && resumption.aloneAtMs <= clockMs);
         }
 
         /** Of these claims, those on borrowed quotas rest on standing shares. */

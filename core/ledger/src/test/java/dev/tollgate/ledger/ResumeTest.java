@@ -25,7 +25,7 @@ class ResumeTest {
             String name, boolean named, String steps, String holder, double waitS) {
         TwoCells cells = new TwoCells(FeatureLevel.TWO);
         Entry.Admit admit = TwoCells.admit("q", "fra", 1, 100, null, 0);
-        cells.apply(named ? new Entry.Admit(Holder.named(admit.query(), "a"), admit.decision()) : admit);
+        cells.apply(heldBy(named ? "a" : null, admit));
         for (String step : steps.split(" ", -1)) {
             if (step.matches("\\d+")) {
                 cells.pass(Integer.parseInt(step));
@@ -35,5 +35,56 @@ class ResumeTest {
         }
         Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("q"));
         assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed(holder, waitS));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "the earlier holder, a, 101, false",
+        "a caller with no name, , 101, false",
+        "the new holder while the earlier may run, b, 99, false",
+        "the new holder, b, 101, true"
+    })
+    void onlyTheLastHolderReplacesAResumedLease(String name, String holder, int afterS, boolean admitted) {
+        TwoCells cells = new TwoCells(FeatureLevel.TWO);
+        cells.apply(heldBy("a", TwoCells.admit("q", "fra", 1, 100, null, 0)));
+        cells.apply(new Entry.Resume("q", "b"));
+        cells.pass(90);
+        cells.apply(new Entry.Renew("q"));
+        cells.pass(afterS - 90);
+
+        Outcome outcome = cells.apply(heldBy(holder, TwoCells.admit("grown", "fra", 5, 100, "q", 0)));
+
+        assertThat(outcome).isInstanceOf(admitted ? Outcome.Found.class : Outcome.Refused.class);
+        assertThat(cells.history.find("q").settled()).isEqualTo(admitted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, 100.25, 60", ", 0, 5"})
+    void whoeverResumesAReplacementWaitsForTheHolderOfWhatItReplaced(String holder, double waitS, double cores) {
+        TwoCells cells = new TwoCells(FeatureLevel.TWO);
+        cells.apply(heldBy(holder, TwoCells.admit("q", "fra", 60, 100, null, 0)));
+        cells.apply(heldBy(holder, TwoCells.admit("less", "fra", 5, 10, "q", 0)));
+        cells.apply(new Entry.Resume("less", "b"));
+
+        Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Renew("less"));
+
+        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", waitS));
+        assertThat(cells.reservedCores(TwoCells.FRA)).isEqualTo(cores);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, false", "b, true", ", true"})
+    void anEarlierHoldersCancellationEndsNothing(String holder, boolean ends) {
+        TwoCells cells = new TwoCells(FeatureLevel.TWO);
+        cells.apply(heldBy("a", TwoCells.admit("q", "fra", 1, 100, null, 0)));
+        cells.apply(new Entry.Resume("q", "b"));
+
+        cells.apply(new Entry.Cancel("q", holder));
+
+        assertThat(cells.history.find("q").settled()).isEqualTo(ends);
+    }
+
+    private static Entry.Admit heldBy(String holder, Entry.Admit admit) {
+        return holder == null ? admit : new Entry.Admit(Holder.named(admit.query(), holder), admit.decision());
     }
 }

@@ -106,7 +106,7 @@ public final class Leader {
         } else if (request instanceof Request.Get get) {
             queries.act(new Entry.Read(get.id()), get.id(), reply);
         } else if (request instanceof Request.Cancel cancel) {
-            queries.cancel(cancel.id(), reply);
+            queries.cancel(cancel.id(), cancel.holder(), reply);
         } else if (request instanceof Request.Quote quote) {
             queries.quote(quote.query(), reply);
         } else if (request instanceof Request.Amend amend) {

@@ -85,7 +85,7 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     /** A waiter's query goes into its rejection, or no list or report could say whose it was. */
-    public void cancel(String id, Consumer<Answer> reply) {
+    public void cancel(String id, @Nullable String holder, Consumer<Answer> reply) {
         Attempt attempt = undecided.get(id);
         if (attempt != null && attempt.mayWait()) {
             context.proposals()
@@ -93,7 +93,7 @@ public final class QueryHandler implements Pipeline.Listener {
                             new Entry.Reject(attempt.query, Ledger.cancellation(id)),
                             outcome -> decided((Outcome.Found) outcome));
         }
-        act(new Entry.Cancel(id), id, reply);
+        act(new Entry.Cancel(id, holder), id, reply);
     }
 
     public void renew(String id, Consumer<Answer> reply) {

@@ -5,6 +5,7 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
@@ -89,6 +90,15 @@ final class Refusals {
                     : 0;
         }
         return lost(booking.attempt.query, state, needed);
+    }
+
+    static Decision.Rejection notHeld(Query query, boolean resumed) {
+        String message = "The query that it replaces, " + query.replaces()
+                + (resumed
+                        ? ", has been resumed. Only its last holder can replace it, once wait_s is 0, with its name in the label "
+                                + Holder.LABEL + "."
+                        : ", is not held. Submit it under a new ID, without replaces.");
+        return new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message);
     }
 
     static Decision.Rejection leaseTooLong(Query query, TenantLimit limit) {

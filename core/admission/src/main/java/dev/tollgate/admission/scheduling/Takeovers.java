@@ -11,13 +11,11 @@ import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TenantClaims;
 import dev.tollgate.ledger.Transfer;
-import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
-import dev.tollgate.model.Reasons;
 import dev.tollgate.placement.Verdict;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -62,9 +60,7 @@ public final class Takeovers {
             return planning.get();
         }
         if (hasNothingToReplace(query)) {
-            String message = "The query that it replaces, " + query.replaces()
-                    + ", is not held. Submit it under a new ID, without replaces.";
-            return Plan.refusing(new Decision.Rejection(query.id(), Reasons.NOT_HELD, false, null, List.of(), message));
+            return Plan.refusing(Refusals.notHeld(query, leases.find(query.replaces()) != null));
         }
         Claims freed = freedBy(query);
         // To the heir of a resource that has moved, the old query's room is another cell's use.
@@ -109,7 +105,11 @@ public final class Takeovers {
     }
 
     boolean hasNothingToReplace(Query query) {
-        return query.replaces() != null && leases.find(query.replaces()) == null;
+        if (query.replaces() == null) {
+            return false;
+        }
+        HeldLease old = leases.find(query.replaces());
+        return old == null || !old.mayBeReplacedBy(query, states.ledger().clockMs());
     }
 
     /** Of the claims, what the query keeps under indexes that moves have closed, or null for nothing. */

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,5 +72,20 @@ class UnheardReplacementTest {
         String second = regions.admit(regions.pinned(NA, "na2", 10).withReplaces(first));
         regions.admit(regions.pinned(NA, "na2", 320).withReplaces(second));
         assertThat(regions.stage.reserved("na2")).isEqualTo(320_000);
+    }
+
+    @Test
+    void aReplacementThatWaitedWhileItsQueryWasResumedIsRefused() {
+        String old = regions.admit(regions.pinned(NA, "na2", 1).withLeaseS(600));
+        String blocker = regions.admit(regions.pinned(NA, "na3", 320));
+        Query next = regions.pinned(NA, "na3", 320).withReplaces(old).withMaxWaitS(60);
+        assertThat(regions.ask(next.id(), new Request.Submit(next, 1000))).isInstanceOf(Answer.Pending.class);
+
+        regions.ask(old, new Request.Resume(old, "successor", 1000));
+        regions.complete(blocker);
+
+        assertThat(regions.reasonFor(next)).isEqualTo(Reasons.NOT_HELD);
+        assertThat(regions.renew(old).mayRun()).isTrue();
+        regions.admit(Holder.named(regions.pinned(NA, "na3", 320).withReplaces(old), "successor"));
     }
 }
