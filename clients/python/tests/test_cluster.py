@@ -98,9 +98,14 @@ def test_a_resumed_query_is_replaced_only_by_its_holder(client: Client) -> None:
 
 def test_an_earlier_holder_that_is_refused_its_replacement_ends_nothing(client: Client) -> None:
     asked = query()
-    with pytest.raises(NotAdmitted), client.reserve(asked) as earlier:
-        client._calls.resume(asked["id"], "successor")
-        earlier.replace(query())
+
+    def hold() -> None:
+        with client.reserve(asked) as earlier:
+            client._calls.resume(asked["id"], "successor")
+            earlier.replace(query())
+
+    with pytest.raises(NotAdmitted):
+        hold()
     assert lease_state(client, asked) == "held"
     client.cancel(asked["id"])
 

@@ -62,7 +62,7 @@ class Reservation:
     def replace(self, query: Query) -> None:
         """Moves, grows or shrinks: reserves the query, which needs a new ID, in place of this one.
 
-        `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is still held, unless it is lost.
+        `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is as it was.
         """
         if os.getpid() != self._pid:
             raise RuntimeError("Only the process that made a reservation can replace it.")
