@@ -9,5 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param copies the sites that it may be read from
  * @param allowed the sites that it may visit, or null for all
  */
-record Commodity(
-        int input, int[] copies, @Nullable BitSet allowed, double kbps, double millicores, double outputKbps) {}
+record Commodity(int input, int[] copies, @Nullable BitSet allowed, double kbps, double millicores, double outputKbps) {
+    Commodity times(double share) {
+        return new Commodity(input, copies, allowed, share * kbps, share * millicores, share * outputKbps);
+    }
+}

@@ -1,5 +1,6 @@
 package dev.tollgate.placement.flow;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 record FlowTask(
         Commodity[] members, boolean whole, @Nullable BitSet sites, double millicores, double outputKbps) {
+    /** A share of it. */
+    FlowTask times(double share) {
+        Commodity[] scaled = Arrays.stream(members).map(one -> one.times(share)).toArray(Commodity[]::new);
+        return new FlowTask(scaled, whole, sites, share * millicores, share * outputKbps);
+    }
+
     boolean mayRunAt(int site) {
         return sites == null || sites.get(site);
     }

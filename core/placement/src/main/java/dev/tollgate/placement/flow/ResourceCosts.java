@@ -99,6 +99,15 @@ final class ResourceCosts {
         return routeVersion;
     }
 
+    /** For a change of loads that leaves the prices as they were. */
+    void forgetRoutes() {
+        routeVersion++;
+    }
+
+    List<Curve> loaded() {
+        return loaded;
+    }
+
     void setPrice(Curve curve, double price) {
         if (curve.affectsRoutes && curve.price != price) {
             routeVersion++;
@@ -178,7 +187,7 @@ final class ResourceCosts {
     }
 
     /** Steps leave a trace of load on a resource that they have emptied. */
-    private static boolean overflows(Curve curve) {
+    static boolean overflows(Curve curve) {
         return Curve.overflows(curve.load - 1e-6, curve.free);
     }
 

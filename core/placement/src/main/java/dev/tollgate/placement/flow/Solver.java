@@ -25,6 +25,17 @@ final class Solver {
     }
 
     SolverOutcome solve(FlowDemand demand, AvailableCapacity room, Costs costs) {
+        SolverOutcome outcome = cheapest(demand, room, costs);
+        Flow nearest = outcome.nearest();
+        if (nearest == null || nearest.fits() || outcome.impossible() || !effort.isSpent()) {
+            return outcome;
+        }
+        open(demand, room, costs, market.penalty());
+        Flow repaired = new Rerouting(network, demand, market, router, effort).repair(nearest);
+        return repaired == null ? outcome : new SolverOutcome(repaired, false);
+    }
+
+    private SolverOutcome cheapest(FlowDemand demand, AvailableCapacity room, Costs costs) {
         double gb = demand.totalKbps * demand.gbPerKbps;
         double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
         SolverOutcome outcome = search(demand, room, costs, expected, null);
@@ -47,9 +58,13 @@ final class Solver {
 
     private SolverOutcome search(
             FlowDemand demand, AvailableCapacity room, Costs costs, double expectedCost, int @Nullable [] firstSites) {
-        effort.allow(STEPS);
-        market.open(demand, room, costs, PENALTY_FACTOR * expectedCost);
-        router.open(demand);
+        open(demand, room, costs, PENALTY_FACTOR * expectedCost);
         return new SiteSearch(demand, market, router, basis, effort).run(firstSites);
+    }
+
+    private void open(FlowDemand demand, AvailableCapacity room, Costs costs, double penalty) {
+        effort.allow(STEPS);
+        market.open(demand, room, costs, penalty);
+        router.open(demand);
     }
 }

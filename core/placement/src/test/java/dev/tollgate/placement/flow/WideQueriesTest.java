@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Verdict;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,11 +27,10 @@ class WideQueriesTest {
 
     /** Each input is given a site next to its data, and the estate has a fifth more than that placement takes. */
     @Test
-    @KnownBug("J19")
     void aQueryOfManyInputsThatFitsIsPlaced() {
         Random random = new Random(1);
         int refused = 0;
-        for (int turn = 0; turn < 20; turn++) {
+        for (int turn = 0; turn < 80; turn++) {
             double[] cores = new double[SITES];
             double[][] gb = new double[SITES][2];
             List<Input> inputs = new ArrayList<>();
@@ -61,8 +64,37 @@ class WideQueriesTest {
             Verdict verdict = new FlowPlanner(estate, Bill.UNWEIGHTED)
                     .plan(Query.of("q", 60, inputs), 1, new TestCapacity(estate));
             refused += verdict instanceof Verdict.Refuse ? 1 : 0;
+            if (verdict instanceof Verdict.Place place) {
+                assertSound(estate, inputs, place.admission().placement());
+            }
         }
-        assertThat(refused).as("of 20 queries that fit, those refused").isZero();
+        assertThat(refused).as("of 80 queries that fit, those refused").isZero();
+    }
+
+    private static void assertSound(Estate estate, List<Input> inputs, Placement placement) {
+        double[] shares = new double[inputs.size()];
+        Map<Integer, String> sites = new HashMap<>();
+        Map<String, Double> taken = new HashMap<>();
+        for (Placement.Part part : placement.parts()) {
+            Input input = inputs.get(part.input());
+            shares[part.input()] += part.share();
+            assertThat(part.route()).startsWith(input.sites().get(0)).endsWith(part.site());
+            if (!input.splittable()) {
+                assertThat(sites.computeIfAbsent(part.input(), first -> part.site()))
+                        .isEqualTo(part.site());
+            }
+            taken.merge(part.site(), part.share() * input.cores() * 1e3, Double::sum);
+            for (int hop = 1; hop < part.route().size(); hop++) {
+                String link = Resource.linkName(
+                        part.route().get(hop - 1), part.route().get(hop));
+                taken.merge(link, part.share() * input.gb() / GB_PER_GBPS * 1e6, Double::sum);
+            }
+        }
+        assertThat(DoubleStream.of(shares)).allMatch(share -> Math.abs(share - 1) < 1e-9);
+        for (int index = 0; index < estate.resourceCount(); index++) {
+            Resource resource = estate.resource(index);
+            assertThat(taken.getOrDefault(resource.name(), 0.0)).isLessThan(resource.capacity() + 1.0);
+        }
     }
 
     private static int neighbour(int site, int link) {
