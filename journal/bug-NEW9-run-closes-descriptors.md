@@ -16,4 +16,4 @@ position. If that fails, the command does not start. `run` says so if one is a s
 **The first case again.** Its script holds on real processes: the job counts 100 of 100 rows.
 
 **Cost.** A file is opened anew, so the command shares neither its position nor its locks with the caller, and one that is open
-only for writing is appended to. It works on Linux only.
+only for writing is appended to. It works on Linux only. That lost output, and [NEW41](bug-NEW41-run-shares-no-position.md) has replaced this fix.

@@ -22,4 +22,4 @@ Testers that were models read the fixes and their tests. All of this comes from 
 - While a moved site's former owner is down and not fenced, a shrink is planned as new work.
 - After a wrong date, `Spending.movedTo` may count a bill against the next day too.
 - `saveAsTable` may set a restricted table aside in its open parent folder.
-- Daemons of a nested `run` may be missed. Stopping an earlier holder before it hears of a `resume` may cancel its successor's query.
+- Stopping an earlier holder before it hears of a `resume` may cancel its successor's query.

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import subprocess
 import uuid
 from collections.abc import Iterator
@@ -103,10 +104,50 @@ def test_the_command_gets_its_callers_descriptors(run: Run) -> None:
     assert (run.folder / "log").read_text() == "earlier\nlater\n"
 
 
-@pytest.mark.parametrize(("command", "status"), [("./absent", 127), ("./query.json", 126)])
+def test_the_command_shares_positions_locks_and_sockets_with_its_caller(run: Run) -> None:
+    caller = 'exec >out 3>&1 250>lock; flock 250; echo header; "$@"; echo trailer >&3'
+    run.words[:0] = ["bash", "-ec", caller, "caller"]
+    ours, its = map(run.stack.enter_context, socket.socketpair())
+    job = f"echo 1 >&3; echo 2; echo 3 >&3; flock -n 250; echo sent >&{its.fileno()}"
+    run.output("bash", "-ec", job, pass_fds=[its.fileno()])
+    assert (run.folder / "out").read_text().split() == ["header", "1", "2", "3", "trailer"]
+    assert ours.recv(100, socket.MSG_DONTWAIT) == b"sent\n"
+
+
+def test_the_command_is_started_as_it_would_be_without_run(run: Run) -> None:
+    """Bash has its own use for each of these variables."""
+    options = "allexport:errexit:monitor:noclobber:noglob:nounset:pipefail:xtrace"
+    env = {name: os.environ[name] for name in ("PATH", "JAVA_HOME") if name in os.environ}
+    env |= {"SHELLOPTS": options, "BASHOPTS": "failglob", "POSIXLY_CORRECT": "1", "OLDPWD": "/absent", "TMOUT": "0.01"}
+    env |= dict.fromkeys(("IFS", "OPTIND", "LINENO", "PS1", "PPID", "RANDOM"), "7")
+    job = run.folder / "day=17"
+    job.write_text("#!/bin/sh\ntr '\\0' '\\n' </proc/$$/environ; ls /dev/fd; grep 'Sig[BI]' /proc/self/status")
+    job.chmod(0o700)
+    bare = subprocess.check_output([job], env=env, stdin=subprocess.DEVNULL, preexec_fn=as_a_job)
+    under = run.output(str(job), env=env)
+    assert sorted(line for line in under.splitlines() if b"TOLLGATE_" not in line) == sorted(bare.splitlines())
+
+
+@pytest.mark.parametrize(("command", "status"), [("./absent", 127), ("./query.json", 126), ("./script", 127)])
 def test_a_command_that_cannot_start_is_cancelled(run: Run, command: str, status: int) -> None:
+    (run.folder / "script").write_text("#!/absent\n")
+    (run.folder / "script").chmod(0o700)
     assert run.start(command).wait(LONGEST_WAIT_S) == status
     assert run.state() == "cancelled"
+
+
+def test_a_commands_status_outlasts_its_files(run: Run) -> None:
+    assert run.start("sh", "-c", 'rm -r "${TOLLGATE_DOWN_FILE%/*}"; exit 127').wait(LONGEST_WAIT_S) == 127
+    assert run.state() == "completed"
+
+
+def test_the_daemon_of_a_run_within_a_run_is_stopped(run: Run) -> None:
+    (run.folder / "inner.json").write_text(json.dumps({**run.query, "id": "inner-" + run.query["id"]}))
+    run.stack.callback(run.client.cancel, "inner-" + run.query["id"])
+    process = run.start(*run.words[:-2], "inner.json", "--", "sh", "-c", DAEMON + "sleep 1000")
+    daemon = run.daemon()
+    process.kill()
+    until(lambda: not lives(daemon))
 
 
 def test_what_a_command_leaves_running_is_stopped_before_the_query_is_completed(run: Run) -> None:

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,8 @@ import java.util.Set;
 /**
  * A process and its descendants. One that has been seen stays in the family when its parent dies. On Linux, so does one
  * that was never seen, such as a daemon: each inherits the family's mark as its limit on file locks, which the kernel
- * does not enforce, and which neither a new session nor a cleared environment changes.
+ * does not enforce, and which neither a new session nor a cleared environment changes. A {@code run} within the
+ * family gives its command another mark, which the family takes on from that one's watchdog.
  */
 final class ProcessFamily {
     private static final long POLL_MS = 20;
@@ -22,14 +24,14 @@ final class ProcessFamily {
     private static final Duration LONGEST_DYING = Duration.ofSeconds(5);
 
     private final Set<ProcessHandle> members = new LinkedHashSet<>();
-    private final String markedLimit;
+    private final Set<Long> marks = new HashSet<>();
 
     ProcessFamily(long mark) {
-        markedLimit = " " + mark + " ";
+        marks.add(mark);
     }
 
     static long newMark() {
-        return new SecureRandom().nextLong(1L << 40, 1L << 60);
+        return new SecureRandom().nextLong(1L << 40, 1L << 59);
     }
 
     void add(ProcessHandle head) {
@@ -42,14 +44,16 @@ final class ProcessFamily {
                 .filter(member -> member.parent().filter(members::contains).isEmpty())
                 .toList();
         heads.forEach(head -> head.descendants().filter(one -> !hasEnded(one)).forEach(members::add));
+        members.forEach(member -> Watchdog.markIn(read(member, "cmdline")).ifPresent(marks::add));
     }
 
     /** Looks at every process of the machine. */
     boolean anyLives() {
-        ProcessHandle.allProcesses()
-                .filter(process -> read(process, "limits").contains(markedLimit))
-                .forEach(members::add);
-        refresh();
+        for (int known = 0; known < marks.size(); ) {
+            known = marks.size();
+            ProcessHandle.allProcesses().filter(this::isMarked).forEach(members::add);
+            refresh();
+        }
         return !members.isEmpty();
     }
 
@@ -74,6 +78,11 @@ final class ProcessFamily {
             }
         }
         return true;
+    }
+
+    private boolean isMarked(ProcessHandle process) {
+        String limits = read(process, "limits");
+        return marks.stream().anyMatch(mark -> limits.contains(" " + mark + " "));
     }
 
     /** Java takes a zombie for alive, and where nothing reaps orphans it stays one. */

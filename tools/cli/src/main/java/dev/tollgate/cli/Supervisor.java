@@ -45,24 +45,26 @@ final class Supervisor {
                 tell.accept(whyNot() + " The command was not started.");
                 return new Ending(0, false);
             }
-            Process process =
-                    folder.start(command, Descriptors.reopening(tell), mark, reservation.id(), reservation.placement());
-            boolean finished = false;
-            try {
-                watchdog.watch(process);
-                family.add(process.toHandle());
-                finished = awaitEnd(process, watchdog, folder, signals);
-            } finally {
-                stopAll(finished);
+            folder.describe(command, reservation.id(), reservation.placement());
+            try (JobShell shell = JobShell.start(folder, mark)) {
+                boolean finished = false;
+                try {
+                    watchdog.watch(shell.process());
+                    family.add(shell.process());
+                    finished = awaitEnd(shell, watchdog, folder, signals);
+                } finally {
+                    stopAll(finished);
+                }
+                JobShell.Exit exit = shell.exit();
+                return new Ending(exit.status(), finished && exit.ran());
             }
-            return new Ending(process.waitFor(), finished && !folder.couldNotStart());
         }
     }
 
     /** Returns whether the command ended by itself. */
-    private boolean awaitEnd(Process process, Watchdog watchdog, JobFolder folder, GroupSignals signals)
+    private boolean awaitEnd(JobShell shell, Watchdog watchdog, JobFolder folder, GroupSignals signals)
             throws IOException, InterruptedException {
-        for (int turn = 0; !process.waitFor(WATCH_MS, TimeUnit.MILLISECONDS); turn++) {
+        for (int turn = 0; !shell.awaitEnd(WATCH_MS); turn++) {
             if (!mayGoOn(watchdog)) {
                 tell.accept(whyNot() + " Stopping the command.");
                 return false;

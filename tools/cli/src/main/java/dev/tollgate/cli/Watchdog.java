@@ -8,10 +8,13 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A second process, which stops the command of a {@code run} that is killed or frozen, so that none outlives its lease. */
 final class Watchdog implements AutoCloseable {
@@ -19,6 +22,8 @@ final class Watchdog implements AutoCloseable {
     private static final int POLLS_PER_LISTING = 10;
     private static final long GRACE_MS = 1000;
     private static final String WATCH = "watch ";
+    private static final Pattern COMMAND_LINE =
+            Pattern.compile("\0" + Pattern.quote(Watchdog.class.getName()) + "\0(\\d{13,18})\0");
 
     /** Whatever stops or kills the process group of {@code run} must not reach it. macOS has no setsid. */
     private static final String IN_OWN_GROUP =
@@ -62,7 +67,13 @@ final class Watchdog implements AutoCloseable {
         return new Watchdog(started);
     }
 
-    void watch(Process command) {
+    /** The mark that a process watches, if its {@code /proc/PID/cmdline} shows it to be a watchdog. */
+    static Optional<Long> markIn(String commandLine) {
+        Matcher watchdog = COMMAND_LINE.matcher(commandLine);
+        return watchdog.find() ? Optional.of(Long.parseLong(watchdog.group(1))) : Optional.empty();
+    }
+
+    void watch(ProcessHandle command) {
         orders.println(WATCH + command.pid());
     }
 
