@@ -130,6 +130,11 @@ public final class LocalCluster implements AutoCloseable {
         processes.setEnvironment(node, variables);
     }
 
+    /** A command that this object starts the node through. It must become the node's process, as by {@code exec}. */
+    public void setLauncher(String node, List<String> command) {
+        processes.setLauncher(node, command);
+    }
+
     public boolean running(String node) throws IOException {
         return processes.running(nodes().node(node));
     }

@@ -28,6 +28,7 @@ final class Processes {
     private final Map<Long, Process> children = new ConcurrentHashMap<>();
 
     private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
+    private final Map<String, List<String>> launchers = new ConcurrentHashMap<>();
 
     private final Map<String, Worker> hosted = new ConcurrentHashMap<>();
     private volatile boolean hostsWorkers;
@@ -67,6 +68,10 @@ final class Processes {
 
     void setEnvironment(String node, Map<String, String> variables) {
         environments.put(node, Map.copyOf(variables));
+    }
+
+    void setLauncher(String node, List<String> command) {
+        launchers.put(node, List.copyOf(command));
     }
 
     boolean running(Node node) {
@@ -126,6 +131,7 @@ final class Processes {
         if (Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
         }
+        command.addAll(launchers.getOrDefault(node.name(), List.of()));
         command.add(Jvm.java());
         command.add(mark(node)); // First, since Java reads only the start of a long command line.
         command.add("-D" + Lifetime.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));

@@ -9,6 +9,11 @@ import java.util.List;
 
 /** Scripts in which replicas come back with less than they acknowledged. */
 final class DiskLosses {
+    /** Kills a replica, and takes records from its disk. */
+    interface Forgetting {
+        Fault strike(Node replica) throws IOException, InterruptedException;
+    }
+
     private DiskLosses() {}
 
     static void all(Stage stage) throws IOException, InterruptedException {
@@ -27,12 +32,17 @@ final class DiskLosses {
      * meets the third.
      */
     static void forgetfulMajority(Stage stage, Cell cell, Damage damage) throws IOException, InterruptedException {
+        forgetfulMajority(stage, cell, replica -> stage.saboteur.killAndDamage(replica, damage));
+    }
+
+    static void forgetfulMajority(Stage stage, Cell cell, Forgetting forgetting)
+            throws IOException, InterruptedException {
         List<Node> replicas = stage.leaderFirst(cell);
         stage.disks.backUp(replicas.get(1));
         Fault behind = stage.saboteur.cutOff(List.of(replicas.get(2).site()));
         stage.pass(4);
         Fault witness = stage.saboteur.kill(List.of(replicas.get(0)));
-        Fault forgetful = stage.saboteur.killAndDamage(replicas.get(1), damage);
+        Fault forgetful = forgetting.strike(replicas.get(1));
         behind.repair();
         forgetful.repair();
         stage.endure(witness, 8);

@@ -66,14 +66,20 @@ final class Disks {
                             file -> String.valueOf(file.getFileName()).startsWith("log_inprogress"))
                     .toList()) {
                 byte[] bytes = Files.readAllBytes(segment);
-                int written = bytes.length;
-                while (written > 0 && bytes[written - 1] == 0) {
-                    written--;
-                }
+                int written = written(bytes);
                 Arrays.fill(bytes, Math.max(0, written - 1 - random.nextInt(MOST_BYTES_TORN)), written, (byte) 0);
                 Files.write(segment, bytes);
             }
         }
+    }
+
+    /** The length without the zeros that a log's file is padded with. */
+    static int written(byte[] file) {
+        int written = file.length;
+        while (written > 0 && file[written - 1] == 0) {
+            written--;
+        }
+        return written;
     }
 
     private Path backup(Node replica) {

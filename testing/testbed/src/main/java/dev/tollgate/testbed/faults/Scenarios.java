@@ -21,6 +21,16 @@ public final class Scenarios {
                     "the same for five replicas, while others are down",
                     asked -> asked.withReplicas(5),
                     DiskLosses::ofFive),
+            new Scenario(
+                    "slow-disks",
+                    "leaders are killed and go mute while their followers' disks lag",
+                    Scenarios::withThree,
+                    SlowDisks::play),
+            new Scenario(
+                    "damaged-files",
+                    "a bit flips in a log, a checkpoint and a table of the history",
+                    Scenarios::withThree,
+                    DamagedFiles::play),
             new Scenario("blackout", "every node is killed at once, three times", Outages::blackouts),
             new Scenario(
                     "five-replicas",
