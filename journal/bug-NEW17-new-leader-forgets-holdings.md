@@ -1,13 +1,17 @@
-# A new leader forgets what tenants hold
+# A new leader forgot what tenants hold
 
-Status: open
+Status: fixed
 
-After a change of leader, a tenant that holds most of a site can go before one that holds nothing, until its older queries end.
+After a change of leader, a tenant that held most of a site could go before one that held nothing, until its older queries ended.
 
 **Found by** a tester that was a model.
 
-**Cause.** The line's order counts only what this leader has booked. A lease in the ledger has its claims, and neither its tenant nor its length of run.
+**Cause.** The line's order counted only what this leader had booked. A lease in the ledger had its claims, and neither its tenant nor its length of run.
 
-**Tried.** Only argued. Reading every held query at an election would lengthen each failover, so the ledger must keep each tenant's work.
+**Fix.** From feature level 2 a lease keeps its tenant, value, cores and expected length (`Run`), and a new leader starts its line from them. Its forecasts for held room gain by that too. Reading every held query at an election would have lengthened each failover.
 
-**Expected failure.** `LineAcrossLeadersTest.aTenantThatHoldsNothingGoesFirstUnderANewLeader`.
+**Test.** `LineAcrossLeadersTest.aTenantThatHoldsNothingGoesFirstUnderANewLeader`.
+
+**Run again.** The tester's script holds on real processes.
+
+**Cost.** About 50 bytes a lease, and one more pass over the leases at an election. Queries from before the level rose are still not counted.

@@ -8,6 +8,6 @@ If a change of links' prices was followed at once by any other change, the audit
 
 **Cause.** A booking could commit with a bill from any earlier version, and the audit forgave only the one before.
 
-**Fix.** The leader plans a booking again if the links have changed. For histories that earlier releases wrote, the audit also accepts the links' last earlier prices.
+**Fix.** The leader plans a booking again if the links have changed. Below feature level 2, the audit also accepts any version that was in force in the 5 s before. At first it accepted the last earlier prices for ever.
 
-**Test.** `TenantLimitsTest.aBillIsAtThePricesUnderWhichItCommits`. The first case holds.
+**Test.** `TenantLimitsTest.aBillIsAtThePricesUnderWhichItCommits`. `TenantsTest.onlyTheLastReleaseMayBillAtPricesThatHaveJustChanged` plants a stale bill. The first case holds.

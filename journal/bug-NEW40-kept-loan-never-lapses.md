@@ -1,15 +1,23 @@
-# NEW40. A lost borrower's room does not come back if its lender was retired
+# NEW40. A lost borrower's room did not come back if its lender was retired
 
-Status: open
+Status: fixed
 
 Found by a tester that was a model, on real processes.
 
 A cell was retired while another's query held 80 of its site's 100 cores. That other cell was then lost. The cores were still withheld after 135 s, and `/v1/capacity` blamed the retired cell.
 With the lender running, they came back after 96 s.
 
-**Cause.** CE6's fix lets such a lease go on without a term (`Entry.KeepLoan`), so the heir counts the borrower's last gossip until it returns or is fenced.
-The heir cannot simply drop it, since a borrower that is only cut off goes on renewing.
+**Cause.** CE6's fix let such a lease go on without a term, so the heir counted the borrower's last gossip until it returned or was fenced.
+The heir could not simply drop it, since a borrower that is only cut off goes on renewing.
 
-**Not tried.** Moving each such lease on to a loan from the heir.
+**Fix.** The lease moves on to the heir's terms (`KeptLoans`). The borrower gets a fresh term from the heir, logs `Entry.PassOn`, and from then on lists the closed index and its pins in each request. Once the heir has written such a term off, it counts only the pins. If the heir is retired in turn, the lease moves on again.
 
-**Expected failure.** `FencesTest.aKeptLoanComesBackWhenItsBorrowerIsLost`.
+**Test.** `FencesTest.aKeptLoanComesBackWhenItsBorrowerIsLost`, and the two tests after it. No Spin model covers the record.
+
+**Run again.** The tester's script holds on real processes.
+
+**Cost.** Such a lease now ends if its heir is away for over 85 s, as any lease on a loan does.
+
+**Weighed.** Listing the index before the record is logged would close a gap of one round trip, but a borrower whose site moves again could then be bound to an heir that it no longer asks. A real loan from the heir needs room that is withheld for this very lease.
+
+**Limits.** Only a borrower that lives can pass a loan on. If it is lost before the lender's fence, both ends of the loan are gone, and it must return or be fenced, as in the last release. So must one that was itself the heir, and was lost after it had moved the site on again.

@@ -39,10 +39,16 @@ public sealed interface Request {
     @JsonTypeName("Resume")
     record Resume(String id, String holder, long timeoutMs) implements Request, OfId {}
 
-    @JsonTypeName("Complete")
-    record Complete(String id, @Nullable Actual actual) implements Request, OfId {}
-
     /** If it names a holder, it ends nothing that another has resumed. */
+    @JsonTypeName("Complete")
+    record Complete(
+            String id, @Nullable Actual actual, @Nullable String holder) implements Request, OfId {
+        public Complete(String id, @Nullable Actual actual) {
+            this(id, actual, null);
+        }
+    }
+
+    /** Likewise. */
     @JsonTypeName("Cancel")
     record Cancel(String id, @Nullable String holder) implements Request, OfId {
         public Cancel(String id) {

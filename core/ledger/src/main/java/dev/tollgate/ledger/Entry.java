@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Drained.class, name = "drained"),
     @JsonSubTypes.Type(value = Entry.Vacated.class, name = "vacated"),
     @JsonSubTypes.Type(value = Entry.KeepLoan.class, name = "keep_loan"),
+    @JsonSubTypes.Type(value = Entry.PassOn.class, name = "pass_on"),
     @JsonSubTypes.Type(value = Entry.DayBegun.class, name = "day_begun"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
@@ -53,16 +54,24 @@ public sealed interface Entry {
      * @param guaranteed by site, the millicores that come out of the tenant's guarantees
      * @param carried what it takes over from the query that it replaces, of resources that have moved since
      * @param paidMicroUsd the part of its bill that the query which it replaces has paid
+     * @param shrinks true for a {@link Shrink}, whose claims follow from those of the query that it replaces
+     * @param expectedS how long the leader expects it to run
      */
     record Admit(
             Query query,
             Decision.Admission decision,
             @Nullable Map<String, Long> guaranteed,
             @Nullable Claims carried,
-            @Nullable Long paidMicroUsd)
+            @Nullable Long paidMicroUsd,
+            @Nullable Boolean shrinks,
+            @Nullable Double expectedS)
             implements Entry {
         public Admit(Query query, Decision.Admission decision) {
-            this(query, decision, null, null, null);
+            this(query, decision, null, null, null, null, null);
+        }
+
+        public boolean onlyShrinks() {
+            return Boolean.TRUE.equals(shrinks);
         }
     }
 
@@ -76,9 +85,15 @@ public sealed interface Entry {
     /** Renews a lease, and makes this holder its only one. It is of feature level 2. */
     record Resume(String id, String holder) implements Entry {}
 
-    record Complete(String id, @Nullable Actual actual) implements Entry {}
-
     /** If it names a holder, it only reads a lease that another has resumed. */
+    record Complete(
+            String id, @Nullable Actual actual, @Nullable String holder) implements Entry {
+        public Complete(String id, @Nullable Actual actual) {
+            this(id, actual, null);
+        }
+    }
+
+    /** Likewise. */
     record Cancel(String id, @Nullable String holder) implements Entry {
         public Cancel(String id) {
             this(id, null);
@@ -111,6 +126,9 @@ public sealed interface Entry {
 
     /** Every cell had fenced the owner before the term ran out, so none can ever hear that the loan has lapsed. */
     record KeepLoan(int owner) implements Entry {}
+
+    /** What this cell holds of a kept loan under that closed index rests on the heir's terms from now on. */
+    record PassOn(int resource, int heir) implements Entry {}
 
     /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
     record WriteOff(int borrower) implements Entry {}

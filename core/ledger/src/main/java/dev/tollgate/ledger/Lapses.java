@@ -91,6 +91,14 @@ final class Lapses {
         loans.setTerms(loans.terms().keeping(owner));
     }
 
+    Outcome passOn(int resource, int heir) {
+        if (!loans.terms().mayPassOn(resource, accounts.estate())) {
+            return new Outcome.Refused("the loan may still lapse, or its resource has not moved");
+        }
+        loans.setTerms(loans.terms().passingOn(resource, heir));
+        return Accounts.DONE;
+    }
+
     /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */
     void assumeTerm(int borrower) {
         if (borrower != cell
@@ -118,9 +126,7 @@ final class Lapses {
     private boolean restsOnTerm(Snapshot.HeldLease lease, int owner) {
         Estate estate = accounts.estate();
         return Arrays.stream(lease.claims().resources())
-                .anyMatch(index -> estate.resource(index).owner() == owner
-                        && !loans.terms().isLeftToHeir(index, estate)
-                        && !(lease.restsOnShareOf(index)
-                                && estate.resource(index).isTenantQuota()));
+                .anyMatch(index -> loans.terms().termOwnerOf(index, estate) == owner
+                        && !loans.terms().isOnShare(lease, index, estate));
     }
 }

@@ -25,6 +25,9 @@ final class Leases {
 
         @Nullable
         Transfer transfer;
+
+        @Nullable
+        Run run;
         /** Leases with one deadline form a ring, in the order of their scheduling. */
         private Held earlier = this;
 
@@ -41,7 +44,7 @@ final class Leases {
 
         Snapshot.HeldLease stored() {
             return new Snapshot.HeldLease(
-                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer);
+                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, run);
         }
     }
 
@@ -60,6 +63,7 @@ final class Leases {
             held.resumption = stored.resumption();
             held.someShares = stored.someShares();
             held.transfer = stored.transfer();
+            held.run = stored.run();
             byId.put(held.id, held);
             schedule(held, stored.deadlineMs());
         }

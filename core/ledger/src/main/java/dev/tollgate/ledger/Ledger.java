@@ -17,6 +17,8 @@ import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +160,7 @@ public final class Ledger {
         } else if (entry instanceof Entry.Resume resume) {
             return resume(resume.id(), resume.holder());
         } else if (entry instanceof Entry.Complete complete) {
-            heardOf(complete.id());
-            return end(complete.id(), Lease.State.COMPLETED, complete.actual());
+            return complete(complete);
         } else if (entry instanceof Entry.Cancel cancel) {
             return leases.isResumedByAnother(cancel.id(), cancel.holder()) ? read(cancel.id()) : cancel(cancel.id());
         } else if (entry instanceof Entry.Tick tick) {
@@ -204,6 +205,8 @@ public final class Ledger {
             accounts.vacated(vacated.cell(), vacated.moves());
         } else if (entry instanceof Entry.KeepLoan keep) {
             lapses.keep(keep.owner());
+        } else if (entry instanceof Entry.PassOn passed) {
+            return lapses.passOn(passed.resource(), passed.heir());
         } else if (entry instanceof Entry.DayBegun begun) {
             spending.begunEverywhere(begun.day());
         } else if (entry instanceof Entry.Seen seen) {
@@ -230,15 +233,15 @@ public final class Ledger {
         if (claims == null) {
             return new Outcome.Refused("the placement does not match the estate");
         }
-        TenantLimit tenant = accounts.estate().rulesOf(query.tenant());
-        if (!tenant.allowsLease(query) || !tenant.allowsBill(admission.placement())) {
-            return new Outcome.Refused("it is above one of its tenant's caps");
-        }
-        claims =
-                claims.plus(TenantClaims.ofPools(accounts.estate(), tenant, admission.placement(), admit.guaranteed()));
         Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query);
         if (query.replaces() != null && old == null) {
             return new Outcome.Refused("the query that it replaces is not held by its tenant, or has another holder");
+        }
+        Snapshot.HeldLease shrunk = old != null && admit.onlyShrinks() ? old.stored() : null;
+        TenantLimit rules = accounts.estate().rulesOf(query.tenant());
+        TenantLimit tenant = shrunk == null ? rules : shrunk.shrinkingUnder(rules);
+        if (!tenant.allowsLease(query) || !tenant.allowsBill(admission.placement())) {
+            return new Outcome.Refused("it is above one of its tenant's caps");
         }
         long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
         long billed = TenantClaims.microUsd(admission.placement()) - paid;
@@ -247,33 +250,85 @@ public final class Ledger {
         }
         Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, billed);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
-        Claims carried = requireNonNullElse(admit.carried(), Claims.NONE);
-        if (carried.size() > 0) {
-            Claims moved = carried.afterMoves(accounts.estate());
-            if (Arrays.stream(carried.resources()).anyMatch(accounts.estate()::isOpen)
-                    || carried.less(takenOver).size() > 0
-                    || moved.less(claims).size() > 0) {
-                return new Outcome.Refused("it carries over what has not moved, was not held, or is not needed");
-            }
-            claims = claims.less(moved);
+        claims = shrunk != null
+                ? Shrink.keptOf(shrunk.claims(), claims, accounts.estate())
+                : asChosen(admit, claims, tenant, takenOver);
+        if (claims == null) {
+            return new Outcome.Refused("it keeps what was not held or is not needed, or gives nothing back");
         }
         String obstacle = accounts.obstacle(claims.plus(bill), takenOver);
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
-        claims = claims.plus(carried);
         takeOver(old, query.id(), claims);
         spending.add(bill, timeMs);
+        return found(grant(admit, claims, old, tenant), true);
+    }
+
+    /** The claims with the pools and the former owners that the leader chose. Null if it could not choose those. */
+    private @Nullable Claims asChosen(Entry.Admit admit, Claims placed, TenantLimit tenant, Claims takenOver) {
+        Estate estate = accounts.estate();
+        Claims claims = placed.plus(
+                TenantClaims.ofPools(estate, tenant, admit.decision().placement(), admit.guaranteed()));
+        Claims carried = admit.carried();
+        if (carried == null) {
+            return claims;
+        }
+        Claims moved = carried.afterMoves(estate);
+        return Arrays.stream(carried.resources()).anyMatch(estate::isOpen)
+                        || carried.less(takenOver).size() > 0
+                        || moved.less(claims).size() > 0
+                ? null
+                : claims.less(moved).plus(carried);
+    }
+
+    private Leases.Held grant(Entry.Admit admit, Claims claims, Leases.@Nullable Held old, TenantLimit tenant) {
+        Query query = admit.query();
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
-        held.decided = new Decided(query, admission, null);
-        if (accounts.estate().hasLevel(FeatureLevel.TWO)) {
-            held.transfer = Transfer.of(query, admission.placement(), leases.clockMs());
+        held.decided = new Decided(query, admit.decision(), null);
+        long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
+        if (hasLevel(FeatureLevel.TWO)) {
+            held.transfer = Transfer.of(
+                    query,
+                    admit.decision().placement(),
+                    old == null || paid == 0 ? null : old.transfer,
+                    leases.clockMs(),
+                    timeMs);
+            held.run = new Run(
+                    query.tenant(),
+                    tenant.value(query),
+                    query.cores(),
+                    requireNonNullElse(admit.expectedS(), query.durationS()),
+                    leases.clockMs());
+        }
+        if (old != null && admit.onlyShrinks()) {
+            // The owners may be silent, and have agreed to all this for the old lease.
+            leases.pin(held, old.pinnedMs);
+            shares.inherit(held, old.stored());
         }
         replaced.tryToRestOnShares(held);
         events.write((seq, time) -> new Event.Admit(
-                seq, time, query.id(), query, admission, paid == 0 ? null : Double.valueOf(paid / 1e6)));
+                seq,
+                time,
+                query.id(),
+                query,
+                admit.decision(),
+                paid == 0 ? null : Double.valueOf(paid / 1e6),
+                admit.shrinks(),
+                old == null ? null : closedByName(claims)));
         changed.add(held.stored());
-        return found(held, true);
+        return held;
+    }
+
+    /** Null for none. Events name no pools. */
+    private @Nullable Map<String, Long> closedByName(Claims claims) {
+        Estate estate = accounts.estate();
+        Map<String, Long> closed = new TreeMap<>();
+        Arrays.stream(claims.resources())
+                .filter(index ->
+                        !estate.isOpen(index) && !estate.resource(index).isPool())
+                .forEach(index -> closed.put(estate.resource(index).name(), claims.amountOf(index)));
+        return closed.isEmpty() ? null : closed;
     }
 
     /** Reserves the claims, in place of those of the lease that is replaced, if any is. */
@@ -328,9 +383,17 @@ public final class Ledger {
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
             shares.tryToRest(held, Claims.NONE);
+            takeUpOwnRate(held);
             changed.add(held.stored());
         }
         return read(id);
+    }
+
+    private void takeUpOwnRate(Leases.Held held) {
+        if (held.transfer != null && replaced.predecessorsOf(held.id).isEmpty()) {
+            held.transfer =
+                    held.transfer.atTheRateOf(requireNonNull(decided(held).query()), leases.clockMs(), timeMs);
+        }
     }
 
     /** A new holder that is waiting for the earlier ones does not speak for them. */
@@ -371,9 +434,22 @@ public final class Ledger {
     }
 
     private Outcome end(String id, Lease.State cause, @Nullable Actual actual) {
+        Leases.Held latest = leases.find(replaced.latestOf(id));
         replaced.givenUp(id);
+        if (latest != null && !latest.id.equals(id)) {
+            takeUpOwnRate(latest);
+            changed.add(latest.stored());
+        }
         Leases.Held held = live(id);
         return held == null ? read(id) : found(release(held, cause, actual));
+    }
+
+    private Outcome complete(Entry.Complete complete) {
+        if (leases.isResumedByAnother(complete.id(), complete.holder())) {
+            return read(complete.id());
+        }
+        heardOf(complete.id());
+        return end(complete.id(), Lease.State.COMPLETED, complete.actual());
     }
 
     private Outcome cancel(String id) {

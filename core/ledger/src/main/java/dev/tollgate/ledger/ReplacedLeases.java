@@ -99,6 +99,12 @@ final class ReplacedLeases {
                 : line.replaced.stream().takeWhile(old -> !old.id().equals(id)).toList();
     }
 
+    /** The latest of the line that the query is in, or else its own ID. */
+    String latestOf(String id) {
+        Line line = lineOf(id);
+        return line == null ? id : line.successor;
+    }
+
     /** Call it before the lease's claims are released. What its predecessors shared with it is then theirs alone. */
     void ended(String id) {
         Line line = lineOf(id);

@@ -7,6 +7,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public record Snapshot(
      * @param resumption null unless it has been taken over
      * @param someShares if only some do, its claims on those
      * @param transfer null if it has no bill, or was admitted below level 2
+     * @param run null if it was admitted below level 2
      */
     public record HeldLease(
             String id,
@@ -65,7 +67,8 @@ public record Snapshot(
             boolean onShare,
             @Nullable Resumption resumption,
             @Nullable Claims someShares,
-            @Nullable Transfer transfer) {
+            @Nullable Transfer transfer,
+            @Nullable Run run) {
         /** For one of its borrowed quotas. */
         public boolean restsOnShareOf(int quota) {
             return onShares().amountOf(quota) > 0;
@@ -75,6 +78,14 @@ public record Snapshot(
         public boolean mayBeReplacedBy(Query next, long clockMs) {
             return resumption == null
                     || (resumption.holder.equals(next.labels().get(Holder.LABEL)) && resumption.aloneAtMs <= clockMs);
+        }
+
+        /** The tenant's limits for a query that shrinks this one. */
+        public TenantLimit shrinkingUnder(TenantLimit tenant) {
+            // The length was rounded down.
+            return tenant.forShrinking(
+                    Math.min(Query.MAX_LEASE_S, Math.nextDown((lengthMs + 1) / 1e3)),
+                    transfer == null ? 0 : transfer.microUsd() / 1e6);
         }
 
         /** Of these claims, those on borrowed quotas rest on standing shares. */

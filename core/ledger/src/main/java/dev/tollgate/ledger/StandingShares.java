@@ -72,6 +72,17 @@ final class StandingShares {
         }
     }
 
+    /** A lease that has just shrunk another rests on the same shares, even those that have been closed since. */
+    void inherit(Leases.Held held, Snapshot.HeldLease old) {
+        Claims borrowed = borrowedQuotas(held.claims);
+        Claims resting = borrowed.map((quota, amount) -> old.restsOnShareOf(quota) ? amount : 0);
+        if (resting.size() > 0) {
+            held.onShare = resting.size() == borrowed.size();
+            held.someShares = held.onShare ? null : resting;
+            count(resting, 1);
+        }
+    }
+
     void released(Leases.Held held) {
         if (!used.isEmpty()) {
             count(held.stored().onShares(), -1);

@@ -1,5 +1,8 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.model.BillingPeriod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the topology from which the standing shares among the pins follow
  * @param clockMs the borrower's lease time
  * @param dateMs the borrower's. In later periods it spends only its standing share of a budget. Null below level 2.
+ * @param passedOn closed resources of fenced owners. The borrower's use of them ends with this term too, but for the pins.
  */
 public record TermRequest(
         long leader,
@@ -21,7 +25,8 @@ public record TermRequest(
         long version,
         long clockMs,
         List<Pin> pins,
-        @Nullable Long dateMs) {
+        @Nullable Long dateMs,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn) {
     /** The end of a quota's standing share. */
     public static final long FOR_EVER = Long.MAX_VALUE;
 
@@ -30,6 +35,15 @@ public record TermRequest(
 
     /** So much of a resource stays out until that time of the borrower's lease clock. */
     public record Pin(int resource, long amount, long untilMs) {}
+
+    public TermRequest {
+        passedOn = requireNonNullElse(passedOn, List.of());
+    }
+
+    public TermRequest(
+            long leader, long stamp, long lapses, long version, long clockMs, List<Pin> pins, @Nullable Long dateMs) {
+        this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of());
+    }
 
     /** Enough to name it, and to count its term. */
     public TermRequest withoutPins() {

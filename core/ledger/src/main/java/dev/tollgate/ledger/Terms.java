@@ -20,17 +20,19 @@ import org.jspecify.annotations.Nullable;
  * @param shares by borrowed quota or budget
  * @param held by owner
  * @param kept by fenced owner, whether its loan is past lapsing
+ * @param heirs by closed resource of such an owner, the cell whose terms have taken the place of the owner's
  */
 public record Terms(
         Map<Integer, Granted> granted,
         Map<Integer, Long> lapsesHeard,
         Map<Integer, Share> shares,
         Map<Integer, Held> held,
-        Map<Integer, Boolean> kept) {
+        Map<Integer, Boolean> kept,
+        Map<Integer, Integer> heirs) {
     /** Outlasts any election or restart of the owner, and still gives the room back within two minutes. */
     public static final long TERM_MS = 90_000;
 
-    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     /** The owner's clock may run this much faster than the borrower's. */
     private static final double CLOCK_RATE_ERROR = 0.01;
@@ -69,6 +71,13 @@ public record Terms(
         /** By resource, what must stay out once the term has run out. */
         public Map<Integer, Long> pinned(long clockMs) {
             return pinnedPast(surelyPassedMs(clockMs));
+        }
+
+        /** The most that the borrower can hold of a closed resource since the last write-off, or null if that says nothing of it. */
+        public @Nullable Long leftAfterLapse(int resource) {
+            return lapsed() && request.passedOn().contains(resource)
+                    ? pinnedPast(lapsedToMs).getOrDefault(resource, 0L)
+                    : null;
         }
 
         /** By quota, what never lapses. */
@@ -119,6 +128,7 @@ public record Terms(
     public Terms {
         held = requireNonNullElse(held, Map.of());
         kept = requireNonNullElse(kept, Map.of());
+        heirs = requireNonNullElse(heirs, Map.of());
     }
 
     public @Nullable Granted grantedTo(int borrower) {
@@ -144,30 +154,45 @@ public record Terms(
         return term != null && term.request.covers(requireNonNull(BillingPeriod.of(budget.name())), dateMs);
     }
 
-    /** Whether what this cell holds of the resource needs no term: its heir withholds that for as long as it is in use. */
-    public boolean isLeftToHeir(int resource, Estate estate) {
-        return !estate.isOpen(resource)
-                && kept.containsKey(estate.resource(resource).owner());
+    /** The cell on whose terms this cell's use of the resource rests. If it is this cell, none is needed. */
+    public int termOwnerOf(int resource, Estate estate) {
+        return heirs.getOrDefault(resource, estate.resource(resource).owner());
+    }
+
+    /** Whether the resource has moved, and nobody can hear of a write-off by the cell on whose terms it rests. */
+    public boolean mayPassOn(int resource, Estate estate) {
+        return !estate.isOpen(resource) && kept.containsKey(termOwnerOf(resource, estate));
+    }
+
+    /** Whether the lease may hold the resource with no term. An heir knows of no standing share under a closed index. */
+    public boolean isOnShare(Snapshot.HeldLease lease, int resource, Estate estate) {
+        return lease.restsOnShareOf(resource)
+                && estate.resource(resource).isTenantQuota()
+                && !heirs.containsKey(resource);
     }
 
     Terms granting(int borrower, Granted term) {
-        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept);
+        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept, heirs);
     }
 
     Terms hearing(int owner, long lapses) {
-        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept);
+        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept, heirs);
     }
 
     Terms sharing(Map<Integer, Share> changed) {
-        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept);
+        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept, heirs);
     }
 
     Terms holding(int owner, Held term) {
-        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept);
+        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept, heirs);
     }
 
     Terms keeping(int owner) {
-        return new Terms(granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)));
+        return new Terms(granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)), heirs);
+    }
+
+    Terms passingOn(int resource, int heir) {
+        return new Terms(granted, lapsesHeard, shares, held, kept, with(heirs, Map.of(resource, heir)));
     }
 
     private static <V> Map<Integer, V> with(Map<Integer, V> map, Map<Integer, V> changes) {

@@ -5,19 +5,41 @@ import dev.tollgate.model.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A running query's planned bill, and the lease time over which its data moves at the reserved rate. A stored format.
+ * A running query's planned bill, and the time over which its data moves at the reserved rate. A stored format. Lease time
+ * stands still in an outage and a date may go back, so whichever has run further counts.
  *
  * @param microUsd all of it is paid, by this query or by those that it replaced
+ * @param fromMs in lease time
  */
-public record Transfer(long microUsd, long fromMs, long lengthMs) {
-    /** Null if it costs nothing. */
-    static @Nullable Transfer of(Query query, Placement placement, long clockMs) {
+public record Transfer(long microUsd, long fromMs, long fromDateMs, long lengthMs) {
+    /** Null if it costs nothing. Until its holder has heard, the data may still move as fast as the replaced query's. */
+    static @Nullable Transfer of(
+            Query query, Placement placement, @Nullable Transfer replaced, long clockMs, long dateMs) {
         long bill = TenantClaims.microUsd(placement);
-        return bill == 0 ? null : new Transfer(bill, clockMs, Math.max(1, (long) (query.durationS() * 1000)));
+        long atMostMs =
+                replaced == null ? Long.MAX_VALUE : (long) ((double) bill / replaced.microUsd * replaced.lengthMs);
+        return bill == 0
+                ? null
+                : new Transfer(bill, clockMs, dateMs, Math.max(1, Math.min(atMostMs, lengthMsOf(query))));
+    }
+
+    /** What is left moves at the query's own rate from now on. */
+    Transfer atTheRateOf(Query query, long clockMs, long dateMs) {
+        long ownMs = lengthMsOf(query);
+        long passedMs = (long) Math.ceil(movedAt(clockMs, dateMs) * ownMs);
+        return ownMs == lengthMs ? this : new Transfer(microUsd, clockMs - passedMs, dateMs - passedMs, ownMs);
     }
 
     /** What was paid for data that cannot have moved yet. A replacement is not billed for that again. */
-    public long unspentAt(long clockMs) {
-        return (long) (microUsd * Math.max(0, 1 - (double) (clockMs - fromMs) / lengthMs));
+    public long unspentAt(long clockMs, long dateMs) {
+        return (long) (microUsd * (1 - movedAt(clockMs, dateMs)));
+    }
+
+    private double movedAt(long clockMs, long dateMs) {
+        return Math.min(1, (double) Math.max(clockMs - fromMs, dateMs - fromDateMs) / lengthMs);
+    }
+
+    private static long lengthMsOf(Query query) {
+        return Math.max(1, (long) (query.durationS() * 1000));
     }
 }

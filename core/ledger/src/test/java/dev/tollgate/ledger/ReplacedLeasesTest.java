@@ -80,8 +80,8 @@ class ReplacedLeasesTest {
         cells.apply(new Entry.Amend(new Amendment(cells.estate().charter(), List.of()).assign("na", toNa)));
         Entry.Admit next = admit("b", "fra", needed, 10, "a", 0);
 
-        Outcome outcome = cells.apply(
-                new Entry.Admit(next.query(), next.decision(), null, Claims.of(FRA, carried * 1000L), null));
+        Outcome outcome = cells.apply(new Entry.Admit(
+                next.query(), next.decision(), null, Claims.of(FRA, carried * 1000L), null, null, null));
         assertThat(outcome).isInstanceOf(admitted ? Outcome.Found.class : Outcome.Refused.class);
         assertThat(cells.reservedCores(FRA)).isEqualTo(60);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -74,14 +75,16 @@ class ResumeTest {
 
     @ParameterizedTest
     @CsvSource({"a, false", "b, true", ", true"})
-    void anEarlierHoldersCancellationEndsNothing(String holder, boolean ends) {
-        TwoCells cells = new TwoCells(FeatureLevel.TWO);
-        cells.apply(heldBy("a", TwoCells.admit("q", "fra", 1, 100, null, 0)));
-        cells.apply(new Entry.Resume("q", "b"));
+    void anEarlierHolderEndsNothing(String holder, boolean ends) {
+        for (Entry ending : List.of(new Entry.Cancel("q", holder), new Entry.Complete("q", null, holder))) {
+            TwoCells cells = new TwoCells(FeatureLevel.TWO);
+            cells.apply(heldBy("a", TwoCells.admit("q", "fra", 1, 100, null, 0)));
+            cells.apply(new Entry.Resume("q", "b"));
 
-        cells.apply(new Entry.Cancel("q", holder));
+            cells.apply(ending);
 
-        assertThat(cells.history.find("q").settled()).isEqualTo(ends);
+            assertThat(cells.history.find("q").settled()).isEqualTo(ends);
+        }
     }
 
     private static Entry.Admit heldBy(String holder, Entry.Admit admit) {

@@ -3,6 +3,7 @@ package dev.tollgate.model;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a cell's committed history. {@code seq} counts from 1 without gaps; {@code time} is only for people. */
@@ -25,6 +26,8 @@ public sealed interface Event {
      * An admission.
      *
      * @param alreadyPaidUsd the part of its bill that the query which it replaces had paid, and not spent
+     * @param shrinks true if it only keeps a part of that query's room, and counts against no quota or pool that that did not
+     * @param carried what it keeps of that query's room with former owners, by the names of the closed resources
      */
     record Admit(
             long seq,
@@ -32,10 +35,16 @@ public sealed interface Event {
             String id,
             Query query,
             Decision.Admission decision,
-            @Nullable Double alreadyPaidUsd)
+            @Nullable Double alreadyPaidUsd,
+            @Nullable Boolean shrinks,
+            @Nullable Map<String, Long> carried)
             implements Event {
         public Admit(long seq, Instant time, String id, Query query, Decision.Admission decision) {
-            this(seq, time, id, query, decision, null);
+            this(seq, time, id, query, decision, null, null, null);
+        }
+
+        public boolean onlyShrinks() {
+            return Boolean.TRUE.equals(shrinks);
         }
 
         /** What it adds to its tenant's bills. */

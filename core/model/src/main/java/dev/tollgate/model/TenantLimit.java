@@ -68,6 +68,21 @@ public record TenantLimit(
                 : query.withMaxUsd(maxQueryUsd);
     }
 
+    /** The caps for a query that shrinks one with that lease and bill. It may keep both, but no price judges a larger bill. */
+    public TenantLimit forShrinking(double leaseS, double usd) {
+        return new TenantLimit(
+                name,
+                maxCores,
+                maxGbps,
+                maxValue,
+                defaultMaxWaitS,
+                maxLeaseS == null ? null : Double.valueOf(Math.max(maxLeaseS, leaseS)),
+                Math.min(usd, 1e15),
+                maxDailyUsd,
+                maxMonthlyUsd,
+                guaranteedCores);
+    }
+
     public boolean allowsLease(Query query) {
         return maxLeaseS == null || query.leaseS() <= maxLeaseS;
     }

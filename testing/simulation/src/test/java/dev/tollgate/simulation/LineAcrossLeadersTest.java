@@ -7,6 +7,7 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
@@ -17,6 +18,7 @@ import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The waiting line at a site of 100 cores, where the leader that orders it did not book all that runs there. */
@@ -45,9 +47,24 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-    @KnownBug("NEW17")
     void aTenantThatHoldsNothingGoesFirstUnderANewLeader() {
         assertThat(admitted(twoTenants(), PLAIN.withFailoverAtS(5))).contains("small@a");
+    }
+
+    @Test
+    void aGuaranteedTenantsOwnUseMakesNobodySleepThroughARelease() {
+        TenantLimit guaranteed =
+                new TenantLimit("g", null, null, null, null, null, null, null, null, Map.of("a", 50.0));
+        List<TraceLine> trace = List.of(
+                line(0, 900, "long@a", "x", 30, 1e6, 0),
+                line(0.5, 61.1, "short@a", "x", 20, 1e6, 0),
+                line(1, 900, "first@a", "w", 20, 1e4, 120),
+                line(61, 900, "own@a", "g", 50, 1e6, 0),
+                line(61.2, 900, "second@a", "w", 20, 1e3, 120));
+
+        assertThat(admitted(new Topology(TWO_CELLS.sites(), TWO_CELLS.links(), List.of(guaranteed)), trace, PLAIN))
+                .contains("first@a")
+                .doesNotContain("second@a");
     }
 
     private static List<TraceLine> amongSmallOnes(String id) {
@@ -81,8 +98,12 @@ class LineAcrossLeadersTest {
     }
 
     private static List<String> admitted(List<TraceLine> trace, ReplayOptions options) {
+        return admitted(TWO_CELLS, trace, options);
+    }
+
+    private static List<String> admitted(Topology topology, List<TraceLine> trace, ReplayOptions options) {
         List<String> ids = new ArrayList<>();
-        Replay.run(TWO_CELLS, trace, options, new ReplayObserver() {
+        Replay.run(topology, trace, options, new ReplayObserver() {
             @Override
             public void decided(TraceLine line, Decision decision, double atS) {
                 if (decision instanceof Decision.Admission) {

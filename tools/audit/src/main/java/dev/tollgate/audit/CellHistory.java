@@ -1,13 +1,18 @@
 package dev.tollgate.audit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,16 +23,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one cell's events in order. It keeps only the live reservations, and hands on what concerns each ID. */
 final class CellHistory {
-    /** By account what it has booked, and by resource the most that it, or a query that it replaced, has held. */
-    private record Live(Map<String, Long> booked, Map<Integer, Long> room, double usd) {}
+    /**
+     * @param booked by account
+     * @param holds by name, whoever owns them
+     * @param room by resource, the most that it, or a query that it replaced, has held under that index
+     */
+    private record Live(
+            Map<String, Long> booked,
+            Map<String, Long> holds,
+            Map<Integer, Long> room,
+            List<String> pooled,
+            double usd,
+            double leaseS) {}
 
-    private static final Live NOTHING = new Live(Map.of(), Map.of(), 0);
+    private static final Live NOTHING = new Live(Map.of(), Map.of(), Map.of(), List.of(), 0, 0);
+
+    /** A plan is proposed within 2 s, and a leader's date may be stepped by a few more. */
+    private static final Duration LONGEST_BOOKING = Duration.ofSeconds(5);
 
     final String cell;
     final CellAccounts accounts;
     /** The versions of the topology that the cell has taken up, in order. */
     final List<Estate> estates = new ArrayList<>();
 
+    private final List<Instant> takenUpAt = new ArrayList<>();
     private final Findings findings;
     private final Consumer<Fact> facts;
     private final Bills bills;
@@ -68,6 +87,7 @@ final class CellHistory {
         }
         if (event instanceof Event.Amend amend) {
             amend(new Estate(amend.charter()));
+            takenUpAt.add(amend.time());
         } else if (estates.isEmpty()) {
             fault(Promise.DURABILITY, "the history does not begin with a topology");
         } else if (event instanceof Event.Admit admit) {
@@ -126,24 +146,29 @@ final class CellHistory {
     private void admit(Event.Admit admit) {
         Query query = admit.query();
         Placement placement = admit.decision().placement();
-        placementFaults(query, placement)
-                .forEach(what -> fault(Promise.CAPACITY, admit.id() + " is misplaced: " + what));
+        placementFaults(admit).forEach(what -> fault(Promise.CAPACITY, admit.id() + " is misplaced: " + what));
         if (query.replaces() != null && !query.replaces().equals(justCompleted)) {
             fault(Promise.RELEASE, admit.id() + " replaces " + query.replaces() + ", but does not complete it");
         }
         hasReplacements |= query.replaces() != null;
-        bill(admit);
-        Map<String, Long> holds = CellAccounts.holds(estate(), query.tenant(), placement.reserved());
         Live replaced = query.replaces() == null ? NOTHING : justReleased;
+        bill(admit, replaced);
+        Map<String, Long> holds = CellAccounts.holds(estate(), query.tenant(), placement.reserved());
+        if (admit.onlyShrinks()) {
+            shrink(admit.id(), holds, replaced.holds());
+        }
         if (placement.usd() - admit.billedUsd() > replaced.usd() + 1e-6) {
             fault(
                     Promise.CAPACITY,
                     admit.id() + " is excused more of its bill than was paid for the query that it replaces");
         }
-        live.put(admit.id(), book(holds, replaced.room(), placement.usd()));
+
         List<String> used = listUsed ? PlacementRules.used(placement) : List.of();
-        List<String> pooled =
-                holds.keySet().stream().filter(estate()::hasGuarantees).toList();
+        List<String> pooled = holds.keySet().stream()
+                .filter(site -> admit.onlyShrinks() ? replaced.pooled().contains(site) : estate().hasGuarantees(site))
+                .toList();
+        Map<Integer, Long> room = new HashMap<>(replaced.room());
+        live.put(admit.id(), new Live(book(admit, holds, room), holds, room, pooled, placement.usd(), query.leaseS()));
         decided(
                 admit.id(),
                 query,
@@ -151,30 +176,49 @@ final class CellHistory {
                 new Fact.Grant(query.tenant(), query.replaces(), query.leaseS(), holds, pooled, used));
     }
 
-    /**
-     * A replacement may keep room with a resource's former owner, and no event says whether it did. So that much is
-     * booked with neither owner, and is judged only by what the holders were told.
-     */
-    private Live book(Map<String, Long> holds, Map<Integer, Long> takenOver, double usd) {
-        Map<Integer, Long> room = new HashMap<>(takenOver);
-        Map<String, Long> booked = new HashMap<>();
-        holds.forEach((name, amount) -> {
-            int index = estate().resourceIndex(name);
-            long mayKeep = takenOver.entrySet().stream()
-                    .filter(old -> old.getKey() != index
-                            && old.getKey() != Estate.NONE
-                            && estate().successor(old.getKey()) == index)
-                    .mapToLong(Map.Entry::getValue)
-                    .sum();
-            booked.put(account(estate(), name), Math.max(0, amount - mayKeep));
-            room.merge(index, amount, Math::max);
-        });
-        accounts.reserve(booked);
-        return new Live(booked, room, usd);
+    /** Leaves out the quotas that the replaced query did not count against. */
+    private void shrink(String id, Map<String, Long> holds, Map<String, Long> before) {
+        holds.keySet().removeIf(name -> !before.containsKey(name) && isQuota(name));
+        if (holds.entrySet().stream().anyMatch(held -> held.getValue() > before.getOrDefault(held.getKey(), 0L))
+                || before.entrySet().stream()
+                        .noneMatch(held ->
+                                !isQuota(held.getKey()) && held.getValue() > holds.getOrDefault(held.getKey(), 0L))) {
+            fault(Promise.CAPACITY, id + " is excused as a shrink, but takes more or gives nothing back");
+        }
     }
 
-    private void bill(Event.Admit admit) {
-        TenantLimit tenant = estate().rulesOf(admit.query().tenant());
+    private boolean isQuota(String name) {
+        int index = estate().resourceIndex(name);
+        return index != Estate.NONE && estate().resource(index).isTenantQuota();
+    }
+
+    /** What a replacement keeps with a resource's former owner is booked there, and the rest with the present one. */
+    private Map<String, Long> book(Event.Admit admit, Map<String, Long> holds, Map<Integer, Long> room) {
+        Map<String, Long> byName = new HashMap<>(holds);
+        requireNonNullElse(admit.carried(), Map.<String, Long>of()).forEach((closed, amount) -> {
+            int index = estate().resourceIndex(closed);
+            if (index == Estate.NONE
+                    || byName.merge(estate().resource(estate().successor(index)).name(), -amount, Long::sum) < 0
+                    || amount > room.getOrDefault(index, 0L)) {
+                fault(Promise.CAPACITY, admit.id() + " keeps more of " + closed + " than it needs, or than was held");
+            }
+            byName.merge(closed, amount, Long::sum);
+        });
+        Map<String, Long> booked = new HashMap<>();
+        byName.forEach((name, amount) -> {
+            booked.put(account(estate(), name), amount);
+            room.merge(estate().resourceIndex(name), amount, Math::max);
+        });
+        accounts.reserve(booked);
+        return booked;
+    }
+
+    private void bill(Event.Admit admit, Live replaced) {
+        TenantLimit rules = estate().rulesOf(admit.query().tenant());
+        // The ledger keeps whole milliseconds, and millionths of a dollar.
+        TenantLimit tenant = admit.onlyShrinks()
+                ? rules.forShrinking(Math.min(Query.MAX_LEASE_S, replaced.leaseS() + 1e-3), replaced.usd() + 1e-6)
+                : rules;
         if (!tenant.allowsLease(admit.query())
                 || !tenant.allowsBill(admit.decision().placement())) {
             fault(Promise.CAPACITY, admit.id() + " is above its tenant's max_lease_s or max_query_usd");
@@ -182,19 +226,19 @@ final class CellHistory {
         bills.add(tenant, admit);
     }
 
-    /** A plan may have been made under the version before, or billed at the links' earlier prices. */
-    private List<String> placementFaults(Query query, Placement placement) {
-        List<String> faults = PlacementRules.faults(estate(), query, placement);
-        for (int version = estates.size() - 2; version >= 0 && !faults.isEmpty(); version--) {
-            Estate earlier = estates.get(version);
-            boolean repriced =
-                    !earlier.topology().links().equals(estate().topology().links());
-            if ((repriced || version == estates.size() - 2)
-                    && PlacementRules.faults(earlier, query, placement).isEmpty()) {
+    /** A leader plans again if the links change. Below level 2 it may be of a release that billed at the prices of its plan. */
+    private List<String> placementFaults(Event.Admit admit) {
+        Placement placement = admit.decision().placement();
+        List<String> faults = PlacementRules.faults(estate(), admit.query(), placement);
+        for (int next = estates.size() - 1;
+                !faults.isEmpty()
+                        && next > 0
+                        && !estate().hasLevel(FeatureLevel.TWO)
+                        && takenUpAt.get(next).plus(LONGEST_BOOKING).isAfter(admit.time());
+                next--) {
+            if (PlacementRules.faults(estates.get(next - 1), admit.query(), placement)
+                    .isEmpty()) {
                 return List.of();
-            }
-            if (repriced) {
-                break;
             }
         }
         return faults;

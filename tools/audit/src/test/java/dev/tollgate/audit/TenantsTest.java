@@ -7,10 +7,12 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
@@ -41,14 +43,67 @@ class TenantsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, 0", "9, 1"})
-    void aReplacementKeepsNoMoreWithASitesFormerOwnerThanWasHeldThere(int cores, int violations) throws IOException {
+    @CsvSource({"8, 8, 0", "9, 8, 1", "9, 9, 1", "7, 8, 1", "8, 0, 1"})
+    void aReplacementKeepsNoMoreWithASitesFormerOwnerThanWasHeldThere(int cores, int kept, int violations)
+            throws IOException {
         story.admit("old@a", 8);
         ClusterConfig moved = new Amendment(Fixtures.charter(10), List.of())
                 .assign("west", new Assignment(false, List.of("a"), List.of(), null, null));
         story.event("east", seq -> new Event.Amend(seq, Story.ANY_TIME, moved));
         story.release("old@a", Lease.State.COMPLETED);
-        story.admit("east", Fixtures.query("new@a", "a", cores).withReplaces("old@a"), "a");
+        Query next = Fixtures.query("new@a", "a", cores).withReplaces("old@a");
+        String closed = new Estate(moved).resource(0).name();
+        story.event(
+                "east",
+                seq -> new Event.Admit(
+                        seq,
+                        Story.ANY_TIME,
+                        next.id(),
+                        next,
+                        Fixtures.admission(next, "a"),
+                        null,
+                        null,
+                        kept == 0 ? null : Map.of(closed, kept * 1000L)));
+
+        assertThat(story.violations()).hasSize(violations);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true, 0", "5, , 1", "8, true, 1", "9, true, 1"})
+    void onlyAShrinkIsExcusedFromANewerQuota(int cores, Boolean shrinks, int violations) throws IOException {
+        story.admit("old@a", 8);
+        Topology plain = Fixtures.topology(10);
+        ClusterConfig limited = Fixtures.charter(10)
+                .amend(new Topology(
+                        plain.sites(), plain.links(), List.of(new TenantLimit("default", 1.0, null, null))));
+        story.event("east", seq -> new Event.Amend(seq, Story.ANY_TIME, limited));
+        story.release("old@a", Lease.State.COMPLETED);
+        Query next = Fixtures.query("new@a", "a", cores).withReplaces("old@a");
+        story.event(
+                "east",
+                seq -> new Event.Admit(
+                        seq, Story.ANY_TIME, next.id(), next, Fixtures.admission(next, "a"), null, shrinks, null));
+
+        assertThat(story.violations()).hasSize(violations);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 0", "1, 6, 1", "2, 0, 1"})
+    void onlyTheLastReleaseMayBillAtPricesThatHaveJustChanged(int level, int laterS, int violations)
+            throws IOException {
+        ClusterConfig first = Fixtures.charter(10).foundedAt(level);
+        story.histories.values().forEach(history -> history.set(0, new Event.Amend(1, Story.ANY_TIME, first)));
+        Topology dearer = new Topology(first.topology().sites(), List.of(new Link("a", "b", 1000, 0.5, 10)));
+        story.event("east", seq -> new Event.Amend(seq, Story.ANY_TIME, first.amend(dearer)));
+        story.event(
+                "east",
+                seq -> new Event.Amend(seq, Story.ANY_TIME, first.amend(dearer).amend(dearer)));
+        Query query = Fixtures.query("q@a", "a", 0);
+        story.event(
+                "east",
+                seq -> new Event.Admit(
+                        seq, Story.ANY_TIME.plusSeconds(laterS), query.id(), query, Fixtures.admission(query, "b")));
+
         assertThat(story.violations()).hasSize(violations);
     }
 
@@ -73,7 +128,8 @@ class TenantsTest {
         Query next = Fixtures.query("new@a", "a", 0).withReplaces("old@a");
         story.event(
                 "east",
-                seq -> new Event.Admit(seq, Story.ANY_TIME, next.id(), next, Fixtures.admission(next, "b"), 0.02));
+                seq -> new Event.Admit(
+                        seq, Story.ANY_TIME, next.id(), next, Fixtures.admission(next, "b"), 0.02, null, null));
         assertThat(story.violations()).hasSize(violations);
     }
 

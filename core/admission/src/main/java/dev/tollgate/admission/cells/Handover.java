@@ -1,9 +1,12 @@
 package dev.tollgate.admission.cells;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.Fences;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Resource;
 import java.util.List;
@@ -100,7 +103,14 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
 
     /** The former owner knew of all use. Without it, every cell must speak for itself. */
     private long usedByTheLiving() {
-        return living().mapToLong(this::use).reduce(0, Handover::sum);
+        return living().mapToLong(cell -> Math.min(use(cell), mostLeftTo(cell))).reduce(0, Handover::sum);
+    }
+
+    /** What this cell's own log shows, which holds though that cell is silent. */
+    private long mostLeftTo(int cell) {
+        Terms.Granted term = ledger.loans().terms().grantedTo(cell);
+        Long left = term == null ? null : term.leftAfterLapse(move().from());
+        return hasVacated(cell) ? 0 : requireNonNullElse(left, UNKNOWN);
     }
 
     private long use(int cell) {

@@ -3,6 +3,7 @@ package dev.tollgate.admission.leader;
 import static dev.tollgate.model.BillingPeriod.DAY;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Ends a day's bills, in an idle cell too: as soon as every cell has begun the next day, or else a minute into it. The
- * ledger learns the date only from batches.
+ * ledger learns the date only from batches, and the next leader checks its own against the last of them.
  */
 final class BudgetClock {
     private final LeaderContext context;
@@ -35,7 +36,9 @@ final class BudgetClock {
         if (uncommitted) {
             return;
         }
-        if (DAY.at(nowMs) != day || dayJustBefore(nowMs) != dayJustBefore(loggedMs)) {
+        if (Math.abs(nowMs - loggedMs) >= Calendar.LOGGING_PERIOD_MS) {
+            propose(new Entry.Barrier());
+        } else if (DAY.at(nowMs) != day || dayJustBefore(nowMs) != dayJustBefore(loggedMs)) {
             if (budgets().findAny().isPresent()) {
                 propose(new Entry.Barrier());
             }

@@ -96,7 +96,7 @@ public final class Leader {
         } else if (request instanceof Request.Submit submit) {
             queries.submit(submit.query(), submit.timeoutMs(), reply);
         } else if (request instanceof Request.Complete complete) {
-            queries.act(new Entry.Complete(complete.id(), complete.actual()), complete.id(), reply);
+            queries.act(new Entry.Complete(complete.id(), complete.actual(), complete.holder()), complete.id(), reply);
         } else if (request instanceof Request.Renew renew) {
             queries.renew(renew.id(), reply);
         } else if (request instanceof Request.Resume resume) {

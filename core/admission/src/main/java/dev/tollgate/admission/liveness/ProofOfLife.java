@@ -4,6 +4,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.attempts.Booking;
 import dev.tollgate.admission.state.AgentClocks;
+import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -16,6 +17,7 @@ import dev.tollgate.model.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -74,11 +76,13 @@ public final class ProofOfLife {
     private final Timeline time;
     private final Silences silences;
     private final AgentClocks clocks;
+    private final Calendar calendar;
     private final StallDetector stalls;
     private final Outbox outbox;
     private final Booking.Listener listener;
     private final List<Watch> watches = new ArrayList<>();
     private final List<Watch> wanted = new ArrayList<>();
+    private final BitSet inUse = new BitSet();
     /** By patrol: the resource at which its next sweep starts. */
     private final Map<Patrol, Integer> patrolAt = new EnumMap<>(Patrol.class);
     /** How many of the wanted are only patrolled. */
@@ -97,6 +101,7 @@ public final class ProofOfLife {
         time = context.time();
         silences = context.silences();
         clocks = context.agentClocks();
+        calendar = context.calendar();
         this.stalls = stalls;
         outbox = context.outbox();
         this.listener = listener;
@@ -129,6 +134,7 @@ public final class ProofOfLife {
         watch.silentSince = echo.nonce() == watch.sentNonce ? Timeline.NEVER : time.now();
         if (from == to) {
             watch.state.setHealthy(echo.healthyMillicores(), time.now());
+            calendar.heard(to, echo.clock() == null ? null : echo.clock().dateMs());
             if (echo.clock() != null) {
                 clocks.heard(echo.clock(), echo.nonce());
             }
@@ -144,6 +150,7 @@ public final class ProofOfLife {
     /** Gives up on what stays silent, repeats probes that may be lost, and keeps an eye on what no query uses. */
     public void sweep() {
         watchNewResources();
+        noteUse();
         for (Watch watch : watches) {
             if (watch.silentSince < time.now() - silences.limit()) {
                 giveUpOn(watch);
@@ -212,7 +219,7 @@ public final class ProofOfLife {
 
     private boolean isDue(Watch watch) {
         return time.now() - watch.sentNonce >= probePeriod(watch)
-                && (inService(watch.state.resource()) || isInUse(watch.state.index));
+                && (inService(watch.state.resource()) || inUse.get(watch.state.index));
     }
 
     private void timeEcho(Watch watch, long roundTrip) {
@@ -266,14 +273,17 @@ public final class ProofOfLife {
                 : states.estate().site(resource.from()).state() != Site.State.RETIRED;
     }
 
-    /** The holders on a retired site or a removed link must still be told when it is down. */
-    private boolean isInUse(int resource) {
+    /** The holders on a retired site or a removed link must still be told when it is down. A link uses both its ends. */
+    private void noteUse() {
         Estate estate = states.estate();
-        return estate.isOpen(resource)
-                && (states.get(resource).reserved() > 0
-                        || estate.moves().stream()
-                                .anyMatch(move -> states.get(move.from()).reserved() > 0
-                                        && estate.successor(move.from()) == resource));
+        inUse.clear();
+        for (ResourceState held : states.sitesAndLinks()) {
+            if (held.reserved() > 0) {
+                inUse.set(estate.successor(held.index));
+                inUse.set(estate.compute(held.resource().from()));
+                inUse.set(estate.compute(held.resource().to()));
+            }
+        }
     }
 
     private void want(Watch watch) {

@@ -162,8 +162,10 @@ public final class BorrowedLoan extends Loan {
     }
 
     private boolean needsTerm() {
-        return Arrays.stream(resources())
-                .anyMatch(resource -> resource.onLoan() > 0 || resource.need() > 0 || shareIsOutOfDate(resource));
+        return !states.passedOnTo(peer.cell).isEmpty()
+                || Arrays.stream(resources())
+                        .anyMatch(
+                                resource -> resource.onLoan() > 0 || resource.need() > 0 || shareIsOutOfDate(resource));
     }
 
     private List<TermRequest.Pin> standingPins() {

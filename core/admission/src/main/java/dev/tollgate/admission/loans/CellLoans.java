@@ -20,6 +20,7 @@ public final class CellLoans {
     private final List<LentLoan> lent = new ArrayList<>();
     private final List<BorrowedLoan> borrowed = new ArrayList<>();
     private final Lender lender;
+    private final KeptLoans kept;
     private final BitSet unsettled = new BitSet();
     private final BitSet unsettledPooledSites = new BitSet();
     private Runnable onCoverChange = () -> {};
@@ -28,6 +29,7 @@ public final class CellLoans {
         this.context = context;
         states = context.states();
         lender = new Lender(context, lent);
+        kept = new KeptLoans(context, this::from, () -> onCoverChange.run());
         takeUpEstate();
     }
 
@@ -57,8 +59,7 @@ public final class CellLoans {
     /** The loans on which the claims rest. */
     public List<BorrowedLoan> behind(Claims claims) {
         return Arrays.stream(claims.resources())
-                .filter(resource -> !states.isLeftToHeir(resource))
-                .map(resource -> states.get(resource).resource().owner())
+                .map(states::termOwnerOf)
                 .filter(owner -> owner != states.cell())
                 .distinct()
                 .mapToObj(this::from)
@@ -89,6 +90,7 @@ public final class CellLoans {
     public boolean sweep() {
         lender.sweep();
         borrowed.forEach(BorrowedLoan::sweep);
+        kept.sweep();
         boolean timed = false;
         for (LentLoan loan : lent) {
             timed |= loan.sweep();

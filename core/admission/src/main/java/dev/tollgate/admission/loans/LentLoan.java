@@ -143,15 +143,26 @@ final class LentLoan extends Loan {
         long clockMs = states.ledger().clockMs();
         if (granted.remainingMs(clockMs) == 0
                 && context.time().now() - writtenOffAt >= WRITE_OFF_GAP
-                && holdsMoreThan(
-                        granted.pinned(clockMs),
-                        resource -> granted.lapses(
-                                resource.resource(), context.calendar().dateMs()))) {
+                && (mayHoldPassedOn(granted, granted.pinned(clockMs))
+                        || holdsMoreThan(
+                                granted.pinned(clockMs),
+                                resource -> granted.lapses(
+                                        resource.resource(), context.calendar().dateMs())))) {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }
-        return holdsMoreThan(
-                granted.standing(), resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);
+        return mayHoldPassedOn(granted, Map.of())
+                || holdsMoreThan(
+                        granted.standing(),
+                        resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);
+    }
+
+    /** Whether the borrower may hold more than those amounts of a closed resource that rests on this cell's term. */
+    private static boolean mayHoldPassedOn(Terms.Granted granted, Map<Integer, Long> amounts) {
+        return granted.request().passedOn().stream().anyMatch(closed -> {
+            Long left = granted.leftAfterLapse(closed);
+            return left == null || left > amounts.getOrDefault(closed, 0L);
+        });
     }
 
     private boolean holdsMoreThan(Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {

@@ -122,13 +122,7 @@ final class LoanTerm {
         }
         keepIfFenced();
         // The holders have had to stop, so their leases end without waiting to hear whether the loan was written off.
-        if (isOver()
-                && !ending
-                && time.now() - endedAt >= ASK_PERIOD
-                && Arrays.stream(states.ownedBy(owner.cell))
-                        .anyMatch(resource -> resource.reserved() > 0
-                                && resource.rule.lapsesWithTheTerm()
-                                && !states.isLeftToHeir(resource.index))) {
+        if (isOver() && !ending && time.now() - endedAt >= ASK_PERIOD && isReliedOn()) {
             ending = true;
             endedAt = time.now();
             long passedMs = states.ledger().clockMs() - Terms.MARGIN_MS;
@@ -161,6 +155,14 @@ final class LoanTerm {
         }
     }
 
+    private boolean isReliedOn() {
+        return !states.passedOnTo(owner.cell).isEmpty()
+                || Arrays.stream(states.ownedBy(owner.cell))
+                        .anyMatch(resource -> resource.reserved() > 0
+                                && resource.rule.lapsesWithTheTerm()
+                                && states.termOwnerOf(resource.index) == owner.cell);
+    }
+
     private void ask(List<TermRequest.Pin> standingPins) {
         long clockMs = states.ledger().clockMs();
         List<TermRequest.Pin> pins = context.leases().pins().past(clockMs + Terms.TERM_MS, owner.cell);
@@ -168,7 +170,15 @@ final class LoanTerm {
         Long dateMs = states.estate().hasLevel(FeatureLevel.TWO)
                 ? Long.valueOf(context.calendar().dateMs())
                 : null;
-        asked = new TermRequest(context.epoch(), time.stamp(), lapsesHeard(), states.version(), clockMs, pins, dateMs);
+        asked = new TermRequest(
+                context.epoch(),
+                time.stamp(),
+                lapsesHeard(),
+                states.version(),
+                clockMs,
+                pins,
+                dateMs,
+                states.passedOnTo(owner.cell));
         if (states.estate().hasLevel(FeatureLevel.TWO)
                 && (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD)) {
             List<ClockReading> readings = context.agentClocks().readings();

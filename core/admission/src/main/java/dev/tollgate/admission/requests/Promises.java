@@ -13,14 +13,12 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
-import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
-import dev.tollgate.model.Resource;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -171,10 +169,10 @@ public final class Promises {
     private double safeS(HeldLease lease, long from) {
         double safeS = Double.POSITIVE_INFINITY;
         for (int index : lease.claims().resources()) {
-            Resource resource = states.get(index).resource();
-            if (resource.owner() != states.cell() && !states.isLeftToHeir(index)) {
-                double termS = (loans.from(resource.owner()).safeUntil(lease) - from) / (double) Timeline.SECOND;
-                boolean onShare = lease.restsOnShareOf(index) && states.get(index).rule == LoanRule.QUOTA;
+            int owner = states.termOwnerOf(index);
+            if (owner != states.cell()) {
+                double termS = (loans.from(owner).safeUntil(lease) - from) / (double) Timeline.SECOND;
+                boolean onShare = states.ledger().loans().terms().isOnShare(lease, index, states.estate());
                 safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
             }
         }

@@ -22,6 +22,7 @@ import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.placement.Verdict;
@@ -170,7 +171,7 @@ public final class Pipeline implements Booking.Listener {
         attempt.moveTo(SECURING);
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
-        Claims carried = attempt.query.replaces() == null ? null : takeovers.carried(attempt.query, claims);
+        Claims carried = takeovers.carried(attempt.query, plan);
         Booking booking = new Booking(
                 attempt,
                 new Entry.Admit(
@@ -178,8 +179,10 @@ public final class Pipeline implements Booking.Listener {
                         admission,
                         plan.guaranteed(),
                         carried,
-                        takeovers.paid(attempt.query, admission.placement())),
-                takeovers.onTop(attempt.query, claims, carried),
+                        takeovers.paid(attempt.query, admission.placement()),
+                        plan.shrinks() ? true : null,
+                        states.estate().hasLevel(FeatureLevel.TWO) ? attempt.expectedS : null),
+                takeovers.onTop(attempt.query, plan, carried),
                 provenSince,
                 states.estate());
         attempt.booking = booking;
@@ -238,10 +241,7 @@ public final class Pipeline implements Booking.Listener {
         long finalAt = timeouts.finalAt(attempt, refusal);
         if (finalAt > time.now()) {
             if (timeouts.mayHoldRoom(attempt)) {
-                waitingRoom.holdRoom(
-                        attempt,
-                        refusal,
-                        () -> takeovers.onTop(attempt.query, planNow(attempt).claims(), null));
+                waitingRoom.holdRoom(attempt, refusal, () -> takeovers.onTop(attempt.query, planNow(attempt), null));
             }
             await(attempt, refusal, finalAt);
         } else if (refusal.reason().equals(Reasons.UNREACHABLE) && stalls.doubts(refusal)) {
@@ -431,7 +431,7 @@ public final class Pipeline implements Booking.Listener {
 
     private Plan planNow(Attempt attempt) {
         Query query = attempt.query;
-        return takeovers.plan(query, () -> tenants.plan(query, attempt.value, pricing::plan));
+        return takeovers.plan(attempt, () -> tenants.plan(query, attempt.value, pricing::plan));
     }
 
     private void noteFirstPlan(Attempt attempt, Plan plan) {

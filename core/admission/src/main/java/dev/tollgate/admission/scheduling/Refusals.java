@@ -130,6 +130,14 @@ final class Refusals {
         return new Decision.Rejection(refusal.id(), refusal.reason(), true, needed, refusal.blockedBy(), message);
     }
 
+    /** A smaller query that still names all the data asks to move some of it again. */
+    static Decision.Rejection blameMovedData(Decision.Rejection refusal) {
+        String message = refusal.message()
+                + " What the replaced query can have moved by now is billed again, so give only the gb that are left.";
+        return new Decision.Rejection(
+                refusal.id(), refusal.reason(), refusal.retryable(), null, refusal.blockedBy(), message);
+    }
+
     static Decision.Rejection timedOut(Booking booking) {
         String message =
                 "A site, link or cell that the placement needs did not answer in time. Try later, or set max_wait_s.";

@@ -1,6 +1,8 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.attempts.Booking;
+import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.LiveLeases;
 import dev.tollgate.admission.state.ResourceState;
@@ -31,10 +33,14 @@ import org.jspecify.annotations.Nullable;
 public final class Takeovers {
     private final ResourceStates states;
     private final LiveLeases leases;
+    private final Calendar calendar;
+    private final ShrinkPlanner shrinks;
 
     Takeovers(LeaderContext context) {
         states = context.states();
         leases = context.leases();
+        calendar = context.calendar();
+        shrinks = new ShrinkPlanner(states, context.pricing()::plan);
     }
 
     /** Throws an {@link InvalidInputException} if the query could never replace the one that it names. */
@@ -54,41 +60,39 @@ public final class Takeovers {
         }
     }
 
-    /** Runs the planning as if the query that is replaced had ended. */
-    Plan plan(Query query, Supplier<Plan> planning) {
+    /**
+     * Runs the planning as if the query that is replaced had ended. That comes before a shrink, so that a query leaves a
+     * draining site and comes under new limits if it can.
+     */
+    Plan plan(Attempt attempt, Supplier<Plan> planning) {
+        Query query = attempt.query;
         if (query.replaces() == null) {
             return planning.get();
         }
-        if (hasNothingToReplace(query)) {
-            return Plan.refusing(Refusals.notHeld(query, leases.find(query.replaces()) != null));
+        HeldLease old = leases.find(query.replaces());
+        if (old == null || hasNothingToReplace(query)) {
+            return Plan.refusing(Refusals.notHeld(query, old != null));
         }
+        Plan anywhere = anywhere(query, planning);
+        boolean placed = anywhere.verdict() instanceof Verdict.Place;
+        if (!atLevelTwo() || (placed && attempt.failedPlans == 0)) {
+            return anywhere;
+        }
+        Plan smaller = shrinks.plan(query, old, unspent(query));
+        return smaller == null || (placed && !smaller.shrinks()) ? anywhere : smaller;
+    }
+
+    private Plan anywhere(Query query, Supplier<Plan> planning) {
         Claims freed = freedBy(query);
         // To the heir of a resource that has moved, the old query's room is another cell's use.
         Claims moved = carriable(query)
                 .afterMoves(states.estate())
                 .map((resource, amount) -> Math.min(amount, states.get(resource).usedByOthers()));
-        Claims room = atLevelTwo() ? freed : Claims.NONE;
-        return states.without(
-                freed,
-                () -> states.without(moved, () -> {
-                    Claims limits = room.map((index, amount) ->
-                            states.get(index).rule == LoanRule.QUOTA || states.get(index).rule == LoanRule.BUDGET
-                                    ? amount
-                                    : 0);
-                    Plan anywhere = states.withAtLeast(limits, planning);
-                    return anywhere.verdict() instanceof Verdict.Refuse && room.size() > 0
-                            ? orSmaller(anywhere, room, planning)
-                            : anywhere;
-                }));
-    }
-
-    /** A query that only gives room back is admitted whatever the prices, and however far a capacity has been lowered. */
-    private Plan orSmaller(Plan refusal, Claims room, Supplier<Plan> planning) {
-        Plan within = states.withOnly(room, planning);
-        boolean shrinks = within.verdict() instanceof Verdict.Place
-                && Arrays.stream(room.less(within.claims()).resources())
-                        .anyMatch(index -> states.get(index).rule == LoanRule.SITE_OR_LINK);
-        return shrinks ? within : refusal;
+        Claims limits = freed.map((index, amount) ->
+                atLevelTwo() && (states.get(index).rule == LoanRule.QUOTA || states.get(index).rule == LoanRule.BUDGET)
+                        ? amount
+                        : 0);
+        return states.without(freed, () -> states.without(moved, () -> states.withAtLeast(limits, planning)));
     }
 
     /** The part of the placement's bill that the old query has paid and not spent, or null for none. */
@@ -101,7 +105,7 @@ public final class Takeovers {
     private long unspent(Query query) {
         HeldLease old = query.replaces() == null ? null : leases.find(query.replaces());
         Transfer transfer = old == null ? null : old.transfer();
-        return transfer == null ? 0 : transfer.unspentAt(states.ledger().clockMs());
+        return transfer == null ? 0 : transfer.unspentAt(states.ledger().clockMs(), calendar.dateMs());
     }
 
     boolean hasNothingToReplace(Query query) {
@@ -114,8 +118,11 @@ public final class Takeovers {
 
     /** Of the claims, what the query keeps under indexes that moves have closed, or null for nothing. */
     @Nullable
-    Claims carried(Query query, Claims claims) {
-        Claims wanted = claims.less(freedBy(query));
+    Claims carried(Query query, Plan plan) {
+        if (query.replaces() == null || plan.shrinks()) {
+            return null;
+        }
+        Claims wanted = plan.claims().less(freedBy(query));
         Map<Integer, Long> covered = new HashMap<>();
         Claims carried = carriable(query).map((closed, held) -> {
             int heir = states.estate().successor(closed);
@@ -127,8 +134,8 @@ public final class Takeovers {
     }
 
     /** What must be booked for the query to have its claims. */
-    Claims onTop(Query query, Claims claims, @Nullable Claims carried) {
-        Claims rest = claims.less(freedBy(query));
+    Claims onTop(Query query, Plan plan, @Nullable Claims carried) {
+        Claims rest = plan.claims().less(plan.shrinks() ? roomOf(query) : freedBy(query));
         return carried == null ? rest : rest.less(carried.afterMoves(states.estate()));
     }
 
@@ -145,6 +152,9 @@ public final class Takeovers {
             return List.of();
         }
         Claims room = roomOf(query);
+        if (booking.entry.onlyShrinks()) {
+            return unhealthy(kept, room.afterMoves(states.estate()));
+        }
         Claims more = atLevelTwo() ? kept.less(room) : kept;
         return states.without(
                 room.less(kept),
@@ -152,10 +162,21 @@ public final class Takeovers {
                         .mapToObj(states::get)
                         .filter(state -> more.amountOf(state.index) > 0
                                 ? state.overdrawn()
-                                : !canBeTakenOver(state)
-                                        || state.isOverItsHealth()
-                                        || kept.amountOf(state.index) > state.healthy())
+                                : !canBeTakenOver(state) || lacksWorkers(state, kept))
                         .toList());
+    }
+
+    private List<ResourceState> unhealthy(Claims kept, Claims room) {
+        return states.without(
+                room.less(kept),
+                () -> Arrays.stream(kept.resources())
+                        .mapToObj(states::get)
+                        .filter(state -> lacksWorkers(state, kept))
+                        .toList());
+    }
+
+    private static boolean lacksWorkers(ResourceState state, Claims kept) {
+        return state.isOverItsHealth() || kept.amountOf(state.index) > state.healthy();
     }
 
     /** The old query's room, and what it has paid and not spent. */
@@ -183,8 +204,7 @@ public final class Takeovers {
         return roomOf(query).map((index, amount) -> {
             ResourceState heir = states.get(estate.successor(index));
             boolean sound = heir.owned ? !states.ledger().draining(heir.index) : !heir.mayBeDraining();
-            boolean covered = !states.get(index).ownerSilent() || states.isLeftToHeir(index);
-            return heir.index != index && sound && covered && atLevelTwo() ? amount : 0;
+            return heir.index != index && sound && !states.hasSilentTermOwner(index) && atLevelTwo() ? amount : 0;
         });
     }
 

@@ -107,6 +107,7 @@ final class TenantPlanner {
                 verdict,
                 claims.plus(TenantClaims.ofPools(estate, tenant, placement, guaranteed))
                         .plus(TenantClaims.ofBill(estate, tenant, placement)),
-                guaranteed);
+                guaranteed,
+                false);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.ClockReading;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,18 +41,6 @@ public final class AgentClocks {
                 .limit(WITNESSES)
                 .map(Sighting::reading)
                 .toList();
-    }
-
-    /** How far each agent's date is ahead of this leader's monotonic clock. */
-    List<Long> dateOffsetsMs() {
-        List<Long> offsets = new ArrayList<>();
-        for (Sighting sighting : byClock.values()) {
-            Long dateMs = sighting.reading.dateMs();
-            if (dateMs != null && time.now() - sighting.heardAt <= REMEMBERED) {
-                offsets.add(dateMs - sighting.heardAt / Timeline.MILLISECOND);
-            }
-        }
-        return offsets;
     }
 
     /** A time on this leader's clock that is no later than the readings, or {@link Timeline#LONG_AGO} if none is known. */

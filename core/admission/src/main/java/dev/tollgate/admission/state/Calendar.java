@@ -2,63 +2,90 @@ package dev.tollgate.admission.state;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The date that goes on this leader's batches, by which bills and reports fall into days. It is the machine's own, unless
- * that is outvoted by the agents' dates and by the last one in the log, carried on with the monotonic clock.
+ * The date that goes on this leader's batches, by which bills and reports fall into days. It is the last one in the log,
+ * carried on with the monotonic clock, until most of the sites that answer say otherwise, and at least two. Each site has
+ * one vote, and this machine none of its own, since it may run one of their agents. Its date is used while it agrees.
  */
 public final class Calendar {
     /** Any two cells then agree within the minute that budgets assume. */
     private static final long MOST_ERROR_MS = 30_000;
 
-    /** An idle cell's last date is old, so a new leader that differs from it waits this long for agents to settle that. */
+    /** An idle leader logs the date this often, so that its successor's differs from the last by less than that error. */
+    public static final long LOGGING_PERIOD_MS = 10_000;
+
+    /** A new leader whose date differs from the log's waits this long for the sites to settle that. */
     private static final long PATIENCE = 500 * Timeline.MILLISECOND;
 
-    /** The first echo is from the leader's own machine. It takes two more, and the log, to outvote both. */
-    private static final int ENOUGH_AGENTS = 3;
+    private static final long VOTE_LASTS = 10 * Timeline.SECOND;
+
+    /** A longer gap between two readings is a pause, or a jump of the monotonic clock. Only the sites can tell which. */
+    private static final long LONGEST_GAP_MS = 5000;
+
+    /** How far a site's date is ahead of the monotonic clock. The last release tells none, and so votes with this machine. */
+    private record Vote(@Nullable Long offsetMs, long heardAt) {}
 
     private final Timeline time;
-    private final AgentClocks agents;
-    private final long patientUntil;
-    private final int quorum;
+    private final IntSupplier sites;
+    private final Map<Integer, Vote> bySite = new HashMap<>();
 
     /** How far the agreed date is ahead of the monotonic clock, and the machine's own ahead of that. */
     private long offsetMs;
 
     private long errorMs;
     private long latestMs;
-    private boolean votedOn;
+    private long readAtMs;
+    private long patientUntil;
+    private boolean counted;
+    private boolean backed;
     private boolean known;
 
-    Calendar(long loggedMs, Timeline time, AgentClocks agents, int sites) {
-        quorum = Math.min(ENOUGH_AGENTS, sites);
+    /** {@code sites} counts those that are not retired. */
+    Calendar(long loggedMs, Timeline time, IntSupplier sites) {
         this.time = time;
-        this.agents = agents;
+        this.sites = sites;
         latestMs = loggedMs;
-        offsetMs = loggedMs - monotonicMs();
-        patientUntil = time.now() + PATIENCE;
+        startFromLatest();
+    }
+
+    public void heard(int site, @Nullable Long dateMs) {
+        Long offset = dateMs == null ? null : Long.valueOf(dateMs - monotonicMs());
+        Vote last = bySite.put(site, new Vote(offset, time.now()));
+        counted &= last != null && (offset == null || (last.offsetMs != null && agree(offset, last.offsetMs)));
     }
 
     /** Takes the machine's date. */
     public void read(long wallMs) {
-        long ownOffsetMs = wallMs - monotonicMs();
-        if (!votedOn || Math.abs(ownOffsetMs - errorMs - offsetMs) > MOST_ERROR_MS) {
-            vote(ownOffsetMs);
+        if (monotonicMs() - readAtMs > LONGEST_GAP_MS) {
+            startFromLatest();
+        }
+        readAtMs = monotonicMs();
+        long ownMs = wallMs - readAtMs;
+        if (!known && agree(ownMs, offsetMs)) {
+            known = true;
+            offsetMs = ownMs;
+        }
+        if (!counted || !known) {
+            count(ownMs);
         }
         if (known) {
-            offsetMs = ownOffsetMs - errorMs;
-            long dateMs = wallMs - errorMs;
+            boolean sound = agree(ownMs, offsetMs);
+            errorMs = sound || !backed ? 0 : ownMs - offsetMs;
+            long dateMs = sound ? wallMs : readAtMs + offsetMs;
             // A cell that has told the others that a day is over must not bill that day again.
             latestMs = latestMs - dateMs <= 2 * MOST_ERROR_MS ? Math.max(latestMs, dateMs) : dateMs;
         }
     }
 
-    /** Has the next reading compared with the agents' latest. */
+    /** Has the next reading compared with the sites' latest. */
     public void review() {
-        votedOn = false;
+        counted = false;
     }
 
     /** Nothing may be logged before this. */
@@ -75,18 +102,53 @@ public final class Calendar {
         return errorMs;
     }
 
-    private void vote(long ownOffsetMs) {
-        List<Long> votes = new ArrayList<>(agents.dateOffsetsMs());
-        known |= votes.size() >= quorum
-                || Math.abs(ownOffsetMs - offsetMs) <= MOST_ERROR_MS
-                || time.now() >= patientUntil;
-        votedOn = known;
-        Collections.addAll(votes, ownOffsetMs, offsetMs);
+    private void startFromLatest() {
+        readAtMs = monotonicMs();
+        offsetMs = latestMs - readAtMs;
+        patientUntil = time.now() + PATIENCE;
+        known = false;
+        backed = false;
+        bySite.clear();
+    }
+
+    private void count(long ownMs) {
+        counted = true;
+        bySite.values().removeIf(vote -> time.now() - vote.heardAt > VOTE_LASTS);
+        List<Long> votes = new ArrayList<>();
+        bySite.values().forEach(vote -> votes.add(vote.offsetMs == null ? ownMs : vote.offsetMs));
+        int all = sites.getAsInt();
+        if (all <= 1) {
+            votes.add(ownMs);
+        }
+        backed = votes.size() >= 2;
+        long chosenMs = backed ? chosenBy(votes) : offsetMs;
+        known |= time.now() >= patientUntil
+                || (backed
+                        && (votes.size() >= all
+                                || 2
+                                                * votes.stream()
+                                                        .filter(vote -> agree(vote, chosenMs))
+                                                        .count()
+                                        > all));
+        offsetMs = known ? chosenMs : offsetMs;
+    }
+
+    /**
+     * The median. In a tie the log decides, whose date is right or else old. So a date before it is wrong, and of two after
+     * it the earlier is taken, which gives out no budget early.
+     */
+    private long chosenBy(List<Long> votes) {
         Collections.sort(votes);
-        long median = Stream.of(votes.get((votes.size() - 1) / 2), votes.get(votes.size() / 2))
-                .min(Comparator.comparingLong(vote -> Math.abs(vote - ownOffsetMs)))
-                .orElseThrow();
-        errorMs = Math.abs(ownOffsetMs - median) <= MOST_ERROR_MS ? 0 : ownOffsetMs - median;
+        long earlier = votes.get((votes.size() - 1) / 2);
+        long later = votes.get(votes.size() / 2);
+        if (earlier >= offsetMs) {
+            return earlier;
+        }
+        return agree(earlier, offsetMs) || agree(later, offsetMs) ? Math.min(offsetMs, later) : later;
+    }
+
+    private static boolean agree(long oneMs, long otherMs) {
+        return Math.abs(oneMs - otherMs) <= MOST_ERROR_MS;
     }
 
     private long monotonicMs() {

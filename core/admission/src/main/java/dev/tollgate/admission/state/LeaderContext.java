@@ -3,6 +3,7 @@ package dev.tollgate.admission.state;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Site;
 import dev.tollgate.placement.Policy;
 
 /** What all parts of a leader share during one spell of leadership. It is thrown away with the leader. */
@@ -34,11 +35,9 @@ public record LeaderContext(
                 new Proposals(opening.epoch(), time, states, outbox),
                 new Silences(view.estate(), time),
                 clocks,
-                new Calendar(
-                        view.dateMs(),
-                        time,
-                        clocks,
-                        view.estate().topology().sites().size()),
+                new Calendar(view.dateMs(), time, () -> (int) states.estate().topology().sites().stream()
+                        .filter(site -> site.state() != Site.State.RETIRED)
+                        .count()),
                 new GuardedPricing(policy, view.estate(), view.cell(), outbox),
                 outbox);
     }

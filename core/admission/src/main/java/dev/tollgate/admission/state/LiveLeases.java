@@ -8,6 +8,8 @@ import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,10 @@ public final class LiveLeases {
 
     public @Nullable HeldLease find(String id) {
         return byId.get(id);
+    }
+
+    public Collection<HeldLease> all() {
+        return Collections.unmodifiableCollection(byId.values());
     }
 
     public Pins pins() {

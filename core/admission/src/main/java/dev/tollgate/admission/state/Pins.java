@@ -38,7 +38,7 @@ public final class Pins {
         ended.clear(owner);
         List<TermRequest.Pin> pins = new ArrayList<>();
         amounts.forEach((resource, byEnd) -> {
-            if (states.get(resource).resource().owner() == owner) {
+            if (states.termOwnerOf(resource) == owner) {
                 byEnd.tailMap(clockMs, false)
                         .forEach((endMs, amount) -> pins.add(new TermRequest.Pin(resource, amount, endMs)));
             }
@@ -57,7 +57,7 @@ public final class Pins {
                 && mayBeNeededBy(lease)
                 && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
             for (int resource : lease.claims().resources()) {
-                ended.set(states.get(resource).resource().owner());
+                ended.set(states.termOwnerOf(resource));
             }
         }
     }

@@ -92,9 +92,26 @@ public final class ResourceStates implements AvailableCapacity {
         return states[estate().compute(pool.resource().from())];
     }
 
-    /** See {@link Terms#isLeftToHeir}. */
-    public boolean isLeftToHeir(int resource) {
-        return ledger.loans().terms().isLeftToHeir(resource, estate());
+    /** See {@link Terms#termOwnerOf}. */
+    public int termOwnerOf(int resource) {
+        return ledger.loans().terms().termOwnerOf(resource, estate());
+    }
+
+    /** If the resource has been passed on, its heir's silence shows in the index that is open now. */
+    public boolean hasSilentTermOwner(int resource) {
+        boolean passedOn = termOwnerOf(resource) != states[resource].resource().owner();
+        return states[passedOn ? estate().successor(resource) : resource].ownerSilent();
+    }
+
+    /** The closed resources that this cell's queries hold on that heir's terms. */
+    public List<Integer> passedOnTo(int heir) {
+        Map<Integer, Integer> heirs = ledger.loans().terms().heirs();
+        return heirs.isEmpty()
+                ? List.of()
+                : heirs.keySet().stream()
+                        .filter(resource -> termOwnerOf(resource) == heir && states[resource].reserved() > 0)
+                        .sorted()
+                        .toList();
     }
 
     /** Returns whether the estate was amended. */

@@ -100,7 +100,7 @@ public final class Problems {
                 .map(move -> estate.resource(move.from()).isBudget()
                         ? "Withheld: the budgets of the fenced cell " + name + ", until the day or month is over."
                         : "Withheld: what the fenced cell " + name + " owned, until " + move.leasesEndInS()
-                                + " s after it moved.")
+                                + " s after it moved, and while other cells' queries may run there.")
                 .distinct()
                 .forEach(message -> found.add(new Problem(Problem.ROOM_STRANDED, name, message)));
         return found;

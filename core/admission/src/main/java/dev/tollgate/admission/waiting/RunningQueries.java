@@ -5,7 +5,10 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.Run;
+import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,8 +20,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * What this leader has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
- * It does not know the queries of other cells or earlier leaders, and takes them to be like its own.
+ * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
+ * It does not know the queries of other cells, and takes them to be like its own.
  */
 final class RunningQueries {
     /**
@@ -46,11 +49,11 @@ final class RunningQueries {
         final long plannedEnd;
         boolean ended;
 
-        Running(Attempt attempt, Claims claims, long plannedEnd) {
-            tenant = attempt.query.tenant();
-            value = attempt.value;
-            valuePerS = attempt.value / attempt.expectedS;
-            work = workOf(attempt);
+        Running(Run run, Claims claims, long plannedEnd) {
+            tenant = run.tenant();
+            value = run.value();
+            valuePerS = run.value() / run.expectedS();
+            work = workOf(run.cores(), run.expectedS());
             this.claims = claims;
             this.plannedEnd = plannedEnd;
         }
@@ -72,10 +75,32 @@ final class RunningQueries {
         this.time = time;
     }
 
+    /** Takes up a query that an earlier leader admitted. */
+    void inherit(HeldLease lease) {
+        Run run = lease.run();
+        if (run != null) {
+            add(lease.id(), run, lease.claims());
+        }
+    }
+
     void add(Attempt attempt, Claims claims) {
-        Running query = new Running(attempt, claims, endIfStartedNow(attempt));
+        Query query = attempt.query;
+        add(
+                query.id(),
+                new Run(
+                        query.tenant(),
+                        attempt.value,
+                        query.cores(),
+                        attempt.expectedS,
+                        states.ledger().clockMs()),
+                claims);
+    }
+
+    private void add(String id, Run run, Claims claims) {
+        long ranFor = (states.ledger().clockMs() - run.fromMs()) * Timeline.MILLISECOND;
+        Running query = new Running(run, claims, endIfStartedNow(run.expectedS()) - ranFor);
         count(query, 1);
-        byId.put(attempt.query.id(), query);
+        byId.put(id, query);
         forgetOldEnds();
         for (int claim = 0; claim < claims.size() && !endsByResource.isEmpty(); claim++) {
             List<End> ends = endsByResource.get(claims.resources()[claim]);
@@ -116,17 +141,17 @@ final class RunningQueries {
                 running = work == null ? running : Math.max(running, work.coreS);
             }
         }
-        return workOf(attempt) + running;
+        return workOf(attempt.query.cores(), attempt.expectedS) + running;
     }
 
-    private long endIfStartedNow(Attempt attempt) {
-        return time.now() + (long) (Math.min(attempt.expectedS, 1e9) * Timeline.SECOND);
+    private long endIfStartedNow(double expectedS) {
+        return time.now() + (long) (Math.min(expectedS, 1e9) * Timeline.SECOND);
     }
 
     /**
      * Each query that must end costs one like it. Other cells cannot borrow held room,
      * so they lose all that they would have run there, which is taken to be at least what this one runs. With none of this
-     * leader's queries on the resource, those there are taken to be like the one that asks.
+     * cell's queries on the resource, those there are taken to be like the one that asks.
      */
     Forecast forecast(ResourceState state, long lacking, Attempt asker) {
         if (lacking <= 0) {
@@ -134,7 +159,7 @@ final class RunningQueries {
         }
         List<End> ends = endsOn(state);
         if (ends.isEmpty()) {
-            return new Forecast(endIfStartedNow(asker), asker.value);
+            return new Forecast(endIfStartedNow(asker.expectedS), asker.value);
         }
         double known = ends.stream().mapToLong(End::amount).sum();
         double scale = Math.max(1, (state.used() - state.held()) / known);
@@ -162,7 +187,7 @@ final class RunningQueries {
         return ends.isEmpty() ? 0 : ends.get(0).amount;
     }
 
-    /** How much of the resource this leader's queries will have freed by then. */
+    /** How much of the resource this cell's queries will have freed by then. */
     long releasedBy(ResourceState state, long at) {
         return endsOn(state).stream()
                 .takeWhile(end -> end.at <= at)
@@ -218,7 +243,7 @@ final class RunningQueries {
     }
 
     /** Never 0, so that a query of no cores still has an offer. */
-    private static double workOf(Attempt attempt) {
-        return (attempt.query.cores() + 1e-3) * attempt.expectedS;
+    private static double workOf(double cores, double expectedS) {
+        return (cores + 1e-3) * expectedS;
     }
 }

@@ -8,9 +8,11 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.TenantLimit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -54,6 +56,7 @@ public final class WaitingRoom {
         time = context.time();
         this.onTimeUp = onTimeUp;
         running = new RunningQueries(states, time);
+        context.leases().all().forEach(running::inherit);
         order = new FairOrder(running);
         holds = new Holds(states, time, running, order);
         cheaperLater = new CheaperLater(context, running);
@@ -84,7 +87,10 @@ public final class WaitingRoom {
         if (attempt == lastOffered && lastOffering != null) {
             lastOffering.offeredInVain();
         }
-        Map<WaitingLine, Long> missing = missingIn(attempt, refusal);
+        Map<WaitingLine, Long> missing = new LinkedHashMap<>();
+        missingIn(attempt, refusal)
+                .forEach((state, amount) ->
+                        withItsPools(state, attempt).forEach(each -> missing.putIfAbsent(lineOf(each), amount)));
         if (attempt.waits++ == 0) {
             order.join(attempt);
         }
@@ -105,10 +111,10 @@ public final class WaitingRoom {
      * What the plan lacked of each blocker, as it saw the room: with a replaced query's, and without others' guarantees. A
      * refusal names the obstacles of one placement, so the other full copies of the inputs count too.
      */
-    private Map<WaitingLine, Long> missingIn(Attempt attempt, Decision.Rejection refusal) {
-        Map<WaitingLine, Long> missing = new LinkedHashMap<>();
+    private Map<ResourceState, Long> missingIn(Attempt attempt, Decision.Rejection refusal) {
+        Map<ResourceState, Long> missing = new LinkedHashMap<>();
         for (Decision.Blocker blocker : refusal.blockedBy()) {
-            missing.put(lineOf(states.named(blocker.resource())), blocker.needed() - blocker.free());
+            missing.put(states.named(blocker.resource()), blocker.needed() - blocker.free());
         }
         if (!refusal.reason().equals(Reasons.NO_CAPACITY) && !refusal.reason().equals(Reasons.UNREACHABLE)) {
             return missing;
@@ -118,11 +124,24 @@ public final class WaitingRoom {
                 ResourceState site = states.named(copy);
                 long lacking = (long) (1000 * input.cores()) - holds.freeFor(attempt, site);
                 if (lacking > 0 && missing.size() < WaitingRules.MOST_LINES) {
-                    missing.putIfAbsent(lineOf(site), lacking);
+                    missing.putIfAbsent(site, lacking);
                 }
             }
         }
         return missing;
+    }
+
+    /** What is free of a site also changes with other tenants' use of their guarantees, which is nothing to this query. */
+    private List<ResourceState> withItsPools(ResourceState state, Attempt attempt) {
+        String site = state.resource().name();
+        TenantLimit tenant = states.estate().rulesOf(attempt.query.tenant());
+        if (states.poolsOf(state).isEmpty()) {
+            return List.of(state);
+        }
+        ResourceState shared = states.named(Guarantees.sharedPool(site));
+        return tenant.guaranteedCores().containsKey(site)
+                ? List.of(state, shared, states.named(Guarantees.ownPool(site, tenant.name())))
+                : List.of(state, shared);
     }
 
     public void remove(Attempt attempt) {

@@ -2,39 +2,92 @@ package dev.tollgate.admission.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.ledger.ClockReading;
-import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A new leader's machine has a wrong date, and also runs the agent that answers first. */
+/** Dates are given in hours from the true one. */
 class CalendarTest {
     private static final long TODAY_MS = 1_000_000_000_000L;
-    private static final long ERROR_MS = 2 * 86_400_000L;
+    private static final long HOUR_MS = 3_600_000;
 
-    @Test
-    void itIsOutvotedByTwoMoreSites() {
-        assertOutvoted(3);
-    }
+    private final Timeline time = new Timeline(0);
 
-    @Test
-    @KnownBug("D5")
-    void itIsOutvotedByOneMoreSite() {
-        assertOutvoted(2);
-    }
-
-    private static void assertOutvoted(int sites) {
-        Timeline time = new Timeline(0);
-        AgentClocks agents = new AgentClocks(time);
-        Calendar calendar = new Calendar(TODAY_MS, time, agents, sites);
-        for (int site = 0; site < sites; site++) {
-            agents.heard(new ClockReading(site, 0, TODAY_MS + (site == 0 ? ERROR_MS : 0)), 0);
-            calendar.review();
-            calendar.read(TODAY_MS + ERROR_MS);
-            assertThat(calendar.dateMs())
-                    .as("the date after %d echoes", site + 1)
-                    .isEqualTo(TODAY_MS);
+    /** A new leader's machine has a wrong date, and also runs the agent that answers first. */
+    @ParameterizedTest
+    @CsvSource({"3, 3, 48", "2, 2, 48", "2, 2, -48", "5, 2, 9600", "12, 12, 48"})
+    void oneMachineIsOutvoted(int sites, int answering, int wrong) {
+        Calendar calendar = new Calendar(TODAY_MS, time, () -> sites);
+        for (int site = 0; site < answering; site++) {
+            calendar.heard(site, dateMs(site == 0 ? wrong : 0));
+            for (int second = 0; second < 3; second++) {
+                pass(calendar, 1, wrong);
+                assertThat(calendar.dateMs())
+                        .as("the date after %d echoes", site + 1)
+                        .isEqualTo(dateMs(0));
+            }
+            for (int heard = 0; heard <= site; heard++) {
+                calendar.heard(heard, dateMs(heard == 0 ? wrong : 0));
+            }
         }
         assertThat(calendar.knownFrom()).isLessThanOrEqualTo(time.now());
-        assertThat(calendar.errorMs()).isEqualTo(ERROR_MS);
+        assertThat(calendar.errorMs()).isEqualTo(wrong * HOUR_MS);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            all agree after an outage                | 2 | -72 | 0  | 0 0       | 0
+            one site of two is ahead after it        | 2 | -72 | 48 | 48 0      | 0
+            or behind the log                        | 2 | -5  | 0  | 0 -48     | 0
+            one site alone does not move the log     | 2 | -5  | 48 | 48        | -5
+            nor does this machine alone              | 2 | 0   | 48 |           | 0
+            the two nearest sites are wrong          | 5 | -72 | 48 | 48 48 0 0 0 | 0
+            the log is wrong                         | 2 | 48  | 0  | 0 0       | 0
+            an only site goes with this machine      | 1 | -72 | 0  | 0         | 0
+            but not against it                       | 1 | 0   | 0  | 48        | 0
+            agents of the last release tell no date  | 2 | -72 | 0  | none none | 0
+            """)
+    void theSitesAndTheLogDecide(String name, int sites, int logged, int own, String votes, int expected) {
+        Calendar calendar = new Calendar(dateMs(logged), time, () -> sites);
+        int site = 0;
+        for (String vote : votes == null ? new String[0] : votes.split(" ", -1)) {
+            calendar.heard(site++, vote.equals("none") ? null : dateMs(Integer.parseInt(vote)));
+            calendar.read(dateMs(own));
+            assertThat(calendar.dateMs()).isIn(dateMs(logged), dateMs(expected));
+        }
+        pass(calendar, 1, own);
+        assertThat(calendar.dateMs()).isEqualTo(dateMs(expected));
+    }
+
+    @Test
+    void aMachineCannotCreepAwayInSmallSteps() {
+        Calendar calendar = new Calendar(TODAY_MS, time, () -> 2);
+        for (long aheadMs = 0; aheadMs < HOUR_MS; aheadMs += 20_000) {
+            time.moveTo(time.now() + Timeline.SECOND);
+            calendar.heard(0, dateMs(0) + aheadMs);
+            calendar.heard(1, dateMs(0));
+            calendar.review();
+            calendar.read(dateMs(0) + aheadMs);
+        }
+        assertThat(calendar.dateMs()).isEqualTo(dateMs(0));
+    }
+
+    @Test
+    void aJumpOfTheMonotonicClockMovesNoDate() {
+        Calendar calendar = new Calendar(TODAY_MS, time, () -> 3);
+        calendar.read(TODAY_MS);
+        time.moveTo(100_000 * Timeline.SECOND);
+        calendar.read(TODAY_MS + 100);
+        assertThat(calendar.dateMs()).isEqualTo(TODAY_MS + 100);
+    }
+
+    private void pass(Calendar calendar, int seconds, int own) {
+        time.moveTo(time.now() + seconds * Timeline.SECOND);
+        calendar.review();
+        calendar.read(dateMs(own));
+    }
+
+    private long dateMs(int hours) {
+        return TODAY_MS + hours * HOUR_MS + time.now() / Timeline.MILLISECOND;
     }
 }

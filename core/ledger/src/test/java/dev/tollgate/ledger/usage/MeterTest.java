@@ -80,7 +80,7 @@ class MeterTest {
         Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
         meter.add(HISTORY.get(0));
         meter.add(first);
-        meter.add(new Event.Admit(3, hour(2), "q2", query("q2", "red"), first.decision(), 4.5));
+        meter.add(new Event.Admit(3, hour(2), "q2", query("q2", "red"), first.decision(), 4.5, null, null));
         Usage usage = new Usage();
         meter.accounts()
                 .forEach((key, account) ->

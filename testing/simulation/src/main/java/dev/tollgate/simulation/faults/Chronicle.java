@@ -79,6 +79,9 @@ final class Chronicle implements Watcher {
         if (event instanceof Event.Loan loan && loan.lapse() != null) {
             return "loan lapsed";
         }
+        if (event instanceof Event.Admit admit && admit.onlyShrinks()) {
+            return "shrink";
+        }
         Object kind = event instanceof Event.Release release
                 ? "release " + release.cause()
                 : event.getClass().getSimpleName();

@@ -17,10 +17,13 @@ final class Clients {
     private final World world;
     private final FaultDice dice;
     private final Calls calls;
+    private final boolean shrinking;
     private final RandomQueries queries;
     private final List<Query> sent = new ArrayList<>();
 
-    Clients(World world, FaultDice dice, Calls calls) {
+    /** If {@code shrinking}, most holders soon replace their queries by smaller ones. */
+    Clients(World world, FaultDice dice, Calls calls, boolean shrinking) {
+        this.shrinking = shrinking;
         this.world = world;
         this.dice = dice;
         this.calls = calls;
@@ -107,6 +110,9 @@ final class Clients {
                 if (answer instanceof Answer.Recorded recorded
                         && recorded.record().held()) {
                     runUntil(world.scheduler().now() + dice.span(0.05, 8));
+                    if (shrinking && dice.chance(0.8)) {
+                        calls.plan(world.scheduler().now() + dice.span(0.05, 3), this::shrink);
+                    }
                 }
                 // A twin of another tenant may have won the ID that this one would replace.
                 return answer instanceof Answer.Recorded
@@ -114,6 +120,20 @@ final class Clients {
                         || (answer instanceof Answer.Invalid invalid
                                 && invalid.field().equals("replaces"));
             });
+        }
+
+        private void shrink() {
+            Query smaller = RandomQueries.smaller(query, dice.scale(0.3, 1))
+                    .withId(QueryId.tagged(query.id(), "s"))
+                    .withReplaces(query.id());
+            if (QueryId.siteOf(query.id()) != null) {
+                Client next = new Client(site, home, smaller);
+                if (dice.chance(0.8)) {
+                    next.submit();
+                } else {
+                    next.submitAndForget();
+                }
+            }
         }
 
         /** It may well give up waiting before the query is decided. */

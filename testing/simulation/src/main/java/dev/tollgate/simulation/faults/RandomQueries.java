@@ -26,6 +26,21 @@ final class RandomQueries {
         return Query.of(id, 8, List.of(new Input("", List.of(site), 0, cores, 0, false, null, List.of(site))));
     }
 
+    /** That part of each input's cores and data. */
+    static Query smaller(Query query, double part) {
+        return query.withInputs(query.inputs().stream()
+                .map(input -> new Input(
+                        input.name(),
+                        input.sites(),
+                        input.gb() * part,
+                        input.cores() * part,
+                        input.outputGb() * part,
+                        input.splittable(),
+                        input.group(),
+                        input.allowedSites()))
+                .toList());
+    }
+
     Query next(String id, Estate estate) {
         List<String> sites = estate.topology().sites().stream().map(Site::name).toList();
         List<String> hot = dice.chance(0.5) ? sites.subList(0, Math.min(2, sites.size())) : sites;

@@ -35,6 +35,7 @@ public final class Simulation {
     private double silences = 0.05;
     private double lostVersions = 0.2;
     private double squeezes = 0.25;
+    private boolean shrinking;
 
     public Simulation(long seed) {
         this(seed, 0.1);
@@ -79,6 +80,14 @@ public final class Simulation {
         return simulation;
     }
 
+    /** Likewise, one whose queries shrink while their sites do. */
+    static Simulation shrinking(long seed) {
+        Simulation simulation = new Simulation(seed, 0);
+        simulation.squeezes = 1;
+        simulation.shrinking = true;
+        return simulation;
+    }
+
     /** Likewise, one that is sure to have a chain of moves and losses. */
     static Simulation handingOver(long seed) {
         Simulation simulation = new Simulation(seed, 0);
@@ -117,7 +126,7 @@ public final class Simulation {
         world.found(estate.founding(), new Watchers(watchers));
         elections.start();
         nemesis.start();
-        Clients clients = new Clients(world, dice, calls);
+        Clients clients = new Clients(world, dice, calls, shrinking);
         Operator operator = new Operator(world, dice, calls, estate, version -> useAtOnce(clients, version));
         operator.start();
         scheduleTraffic(clients, operator, nemesis);

@@ -13,24 +13,15 @@ import java.util.Map;
 
 /** The dates on the leaders' batches, by which bills fall into days and months. */
 final class Dates implements Invariant.Bookkeeper {
-    /** Any two then agree within the minute that budgets assume. */
-    private static final long MOST_ERROR_MS = 30_000;
-
     private record Place(int cell, long epoch, long seq) {}
 
     private final World world;
     private final Map<Place, Long> uncommitted = new HashMap<>();
     private final Map<Integer, Long> committed = new HashMap<>();
     private final Map<String, Long> admittedOn = new HashMap<>();
-    private boolean agree = true;
 
     Dates(World world) {
         this.world = world;
-    }
-
-    /** Whether they always have. */
-    boolean agree() {
-        return agree;
     }
 
     long msOf(String id) {
@@ -54,7 +45,7 @@ final class Dates implements Invariant.Bookkeeper {
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
-        agree &= Math.abs(batch.timeMs() - world.wallMs()) <= MOST_ERROR_MS;
+
         uncommitted.put(new Place(leader.cell(), batch.epoch(), batch.seq()), batch.timeMs());
         for (Entry entry : batch.entries()) {
             if (entry instanceof Entry.Admit admit) {

@@ -24,17 +24,21 @@ import org.jspecify.annotations.Nullable;
 final class Holders implements Invariant.Bookkeeper {
     static final class Holder {
         final Query query;
+        /** The one whose guarantees bind it. */
         final Estate estate;
+
+        final double usd;
         final Map<String, Long> held;
         final int cell;
         private long askedAt;
         private long until;
 
-        private Holder(int cell, Event.Admit admit, Estate estate) {
+        private Holder(int cell, Event.Admit admit, Estate estate, @Nullable Holder shrunk) {
             this.cell = cell;
-            this.estate = estate;
+            this.estate = shrunk == null ? estate : shrunk.estate;
             query = admit.query();
-            held = Holdings.of(admit, estate.charter());
+            usd = admit.decision().placement().usd();
+            held = Holdings.of(admit, estate.charter(), shrunk == null ? Map.of() : shrunk.held);
         }
 
         long held(String resource) {
@@ -54,6 +58,11 @@ final class Holders implements Invariant.Bookkeeper {
         capacities.onNewQuota(name -> admitted.values().forEach(holder -> holder.held.remove(name)));
     }
 
+    @Nullable
+    Holder shrunkBy(Event.Admit admit) {
+        return admit.onlyShrinks() ? admitted.get(admit.query().replaces()) : null;
+    }
+
     /** All that may be running now. */
     List<Holder> running() {
         promised.removeIf(holder -> !runs(holder));
@@ -71,7 +80,7 @@ final class Holders implements Invariant.Bookkeeper {
     @Override
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Admit admit) {
-            admitted.put(admit.id(), new Holder(cell, admit, capacities.estateOf(cell)));
+            admitted.put(admit.id(), new Holder(cell, admit, capacities.estateOf(cell), shrunkBy(admit)));
         } else if (event instanceof Event.Release release
                 && release.cause() == Lease.State.COMPLETED
                 && !capacities.estateOf(cell).hasLevel(FeatureLevel.TWO)) {

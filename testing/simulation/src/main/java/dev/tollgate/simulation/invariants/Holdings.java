@@ -35,6 +35,13 @@ final class Holdings {
         return held;
     }
 
+    /** A shrink counts against no quota that the query which it replaces did not. */
+    static Map<String, Long> of(Event.Admit admit, ClusterConfig config, Map<String, Long> replaced) {
+        Map<String, Long> held = of(admit, config);
+        held.keySet().removeIf(name -> admit.onlyShrinks() && name.contains(":") && !replaced.containsKey(name));
+        return held;
+    }
+
     /** In millionths of a dollar, by the name of each budget that its tenant had. */
     static Map<String, Long> billsOf(Event.Admit admit, ClusterConfig config) {
         long microUsd = (long) Math.ceil(admit.decision().placement().usd() * 1e6)

@@ -13,11 +13,14 @@ public interface Invariant extends Watcher {
         Capacities capacities = new Capacities();
         Holders holders = new Holders(world, capacities);
         Dates dates = new Dates(world);
+        Lines lines = new Lines();
         return List.of(
                 capacities,
                 holders,
                 dates,
-                new NeverOverbooked(world, capacities),
+                lines,
+                new DatesAreTrue(world),
+                new NeverOverbooked(world, capacities, lines),
                 new HoldersFit(capacities, holders),
                 new TenantPromisesKept(capacities, holders, dates),
                 new LoansAgree(world),
@@ -28,7 +31,7 @@ public interface Invariant extends Watcher {
                 new ReadsAreFresh(world.scheduler()),
                 new AnsweredOnce(),
                 new PlansNeverFail(),
-                new ReleasedOnce(capacities, dates),
+                new ReleasedOnce(capacities, dates, lines),
                 new LeasesHonoured(world),
                 new NoGuessing(world.scheduler()));
     }

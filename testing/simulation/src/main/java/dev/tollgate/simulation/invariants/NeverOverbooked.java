@@ -2,6 +2,10 @@ package dev.tollgate.simulation.invariants;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.QueryRecord;
@@ -9,6 +13,7 @@ import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,22 +24,31 @@ import java.util.Map;
  * knows of a lower capacity admits nothing above it, though it is not in force yet, but for a replacement that takes no more of it.
  */
 public final class NeverOverbooked implements Invariant {
-    private record Live(String id, int cell, double leaseS, Estate estate, Map<String, Long> held) {}
+    private record Live(String id, int cell, double leaseS, Map<String, Long> held) {}
 
     private final World world;
     private final Capacities capacities;
+    private final Lines lines;
     private final Map<String, Live> live = new LinkedHashMap<>();
     private final Map<String, Long> promisedUntil = new HashMap<>();
-    /** By ID, the most that it or any query that it replaced has held. */
-    private final Map<String, Map<String, Long>> rooms = new HashMap<>();
+    /** By ID, of ended queries too. */
+    private final Map<String, Map<String, Long>> holdings = new HashMap<>();
+
+    private final Map<String, Claims> claims = new HashMap<>();
 
     /** By owner and borrower, the latest. */
     private final Map<List<Integer>, Long> writeOffs = new HashMap<>();
 
-    NeverOverbooked(World world, Capacities capacities) {
+    NeverOverbooked(World world, Capacities capacities, Lines lines) {
+        this.lines = lines;
         this.world = world;
         this.capacities = capacities;
-        capacities.onNewQuota(name -> live.values().forEach(admission -> admission.held.remove(name)));
+        capacities.onNewQuota(name -> holdings.values().forEach(held -> held.remove(name)));
+    }
+
+    @Override
+    public void committed(int cell, Applied applied) {
+        applied.held().forEach(lease -> claims.put(lease.id(), lease.claims()));
     }
 
     @Override
@@ -52,12 +66,15 @@ public final class NeverOverbooked implements Invariant {
             check(changed.resource(), changed.capacity());
         } else if (event instanceof Event.Admit admit) {
             Estate estate = capacities.estateOf(cell);
-            Map<String, Long> held = Holdings.of(admit, estate.charter());
-            Map<String, Long> room = rooms.getOrDefault(admit.query().replaces(), Map.of());
-            Map<String, Long> most = new HashMap<>(room);
-            held.forEach((resource, amount) -> most.merge(resource, amount, Math::max));
-            rooms.put(admit.id(), most);
-            live.put(admit.id(), new Live(admit.id(), cell, admit.query().leaseS(), estate, held));
+            String old = admit.query().replaces();
+            Map<String, Long> held = Holdings.of(admit, estate.charter(), holdings.getOrDefault(old, Map.of()));
+            Map<String, Long> room = new HashMap<>();
+            for (String id : old == null ? List.<String>of() : lines.roomOf(old)) {
+                holdings.getOrDefault(id, Map.of())
+                        .forEach((resource, amount) -> room.merge(resource, amount, Math::max));
+            }
+            holdings.put(admit.id(), held);
+            live.put(admit.id(), new Live(admit.id(), cell, admit.query().leaseS(), held));
             held.forEach((resource, amount) -> {
                 if (amount > 0) {
                     check(
@@ -92,12 +109,22 @@ public final class NeverOverbooked implements Invariant {
                         > world.scheduler().now()) {
             return false;
         }
-        int owner = admission
-                .estate
-                .resource(admission.estate.resourceIndex(resource))
-                .owner();
-        return writeOffs.getOrDefault(List.of(owner, admission.cell), 0L)
-                > world.group(admission.cell).books().loans().terms().lapsesHeardFrom(owner);
+        LedgerView home = world.group(admission.cell).books();
+        Estate estate = home.estate();
+        Terms terms = home.loans().terms();
+        return Arrays.stream(claims.getOrDefault(admission.id, Claims.NONE).resources())
+                .filter(index -> estate.successor(index) == estate.resourceIndex(resource))
+                .anyMatch(index -> {
+                    int owner = terms.termOwnerOf(index, estate);
+                    return writeOffs(owner, admission.cell, terms.heirs().containsKey(index))
+                            > terms.lapsesHeardFrom(owner);
+                });
+    }
+
+    /** An heir that has lent nothing itself writes no event. */
+    private long writeOffs(int owner, int borrower, boolean asHeir) {
+        Terms.Granted term = asHeir ? world.group(owner).books().loans().terms().grantedTo(borrower) : null;
+        return term != null ? term.lapses() : writeOffs.getOrDefault(List.of(owner, borrower), 0L);
     }
 
     /** A stopped cell releases nothing, but its holders cannot renew, and so must stop. */

@@ -39,7 +39,7 @@ public final class OldNodesCanRead implements Invariant {
             // The last release would skip the field, and so book the admission differently.
             if (!raised
                     && entry instanceof Entry.Admit admit
-                    && (admit.carried() != null || admit.paidMicroUsd() != null)) {
+                    && (admit.carried() != null || admit.paidMicroUsd() != null || admit.shrinks() != null)) {
                 throw new Violation(
                         this, admit.query().id() + " carries room or a bill over before the feature level rose");
             }

@@ -1,50 +1,44 @@
 package dev.tollgate.simulation.invariants;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.ledger.Applied;
-import dev.tollgate.ledger.Claims;
-import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Promise 3: only a live admission is released, and a cell's books always hold just what its live admissions do, and
- * its bills of the current period. A replaced admission may stay in them until its lease would have run out.
+ * its bills of the current period. A replaced admission may stay in them for as long as {@link Lines} keeps it.
  */
 public final class ReleasedOnce implements Invariant {
     /** The last period's bills stay for a minute, and dates may differ by as much again. */
     private static final long BILLS_LINGER_MS = 120_000;
 
-    /**
-     * By resource. Events do not say which pool gave a site's cores, so all of a site's pools are one {@link Pools}.
-     *
-     * @param room the most that it, or any query that it replaced, held
-     */
-    private record Held(Map<Object, Long> amounts, Map<Object, Long> room, long leaseMs) {}
+    /** By resource. Events do not say which pool gave a site's cores, so all of a site's pools are one {@link Pools}. */
+    private record Held(Map<Object, Long> amounts) {}
 
-    private record Takeover(String id, Held next, Held old, Estate estate) {}
+    /** The room is that of the old query, and of those that are still kept for its holder. */
+    private record Takeover(Event.Admit admit, Held next, List<Held> room, Estate estate) {}
 
     private record Pools(int site) {}
-
-    private record Replaced(Held held, long untilMs) {}
 
     /** If the date had gone back over midnight, the ledger may count the bill in the later period that it had seen. */
     private record Bill(int budget, BillingPeriod period, long amount, long dateMs, long seenMs) {}
 
     private static final class Books {
         final Map<String, Held> live = new HashMap<>();
-        final Map<String, Held> justReleased = new HashMap<>();
+
         final List<Takeover> takeovers = new ArrayList<>();
-        final List<Replaced> replaced = new ArrayList<>();
+        final Map<String, Held> ended = new HashMap<>();
         final List<Bill> bills = new ArrayList<>();
         long highestDateMs;
         final Map<Object, Long> reserved = new HashMap<>();
@@ -52,9 +46,11 @@ public final class ReleasedOnce implements Invariant {
 
     private final Capacities capacities;
     private final Dates dates;
+    private final Lines lines;
     private final Map<Integer, Books> byCell = new HashMap<>();
 
-    ReleasedOnce(Capacities capacities, Dates dates) {
+    ReleasedOnce(Capacities capacities, Dates dates, Lines lines) {
+        this.lines = lines;
         this.capacities = capacities;
         this.dates = dates;
     }
@@ -65,6 +61,10 @@ public final class ReleasedOnce implements Invariant {
         if (event instanceof Event.Admit admit) {
             Estate estate = capacities.estateOf(cell);
             Held held = held(admit, estate);
+            Held old = books.ended.get(admit.query().replaces());
+            if (old != null && admit.onlyShrinks()) {
+                keepOnlyLimitsOf(old, held, estate);
+            }
             books.live.put(admit.id(), held);
             add(books.reserved, held, 1);
             Holdings.billsOf(admit, estate.charter())
@@ -74,16 +74,19 @@ public final class ReleasedOnce implements Invariant {
                             amount,
                             dates.msOf(admit.id()),
                             books.highestDateMs)));
-            Held old = books.justReleased.remove(admit.query().replaces());
             if (old != null) {
-                books.takeovers.add(new Takeover(admit.id(), held, old, estate));
+                List<Held> room = lines.roomOf(requireNonNull(admit.query().replaces())).stream()
+                        .map(books.ended::get)
+                        .filter(Objects::nonNull)
+                        .toList();
+                books.takeovers.add(new Takeover(admit, held, room, estate));
             }
         } else if (event instanceof Event.Release release) {
             Held held = books.live.remove(release.id());
             if (held == null) {
                 throw new Violation(this, release.id() + " was released while it held nothing");
             }
-            books.justReleased.put(release.id(), held);
+            books.ended.put(release.id(), held);
             add(books.reserved, held, -1);
         }
     }
@@ -92,28 +95,19 @@ public final class ReleasedOnce implements Invariant {
     public void committed(int cell, Applied applied) {
         LedgerView view = applied.books();
         Books books = requireNonNull(byCell.get(cell));
-        for (Takeover takeover : books.takeovers) {
-            carryOver(books, takeover, applied);
-            if (takeover.estate.hasLevel(FeatureLevel.TWO)) {
-                // A lease is somewhat longer than its holder is promised, and ends with a tick.
-                long untilMs = view.clockMs() + takeover.old.leaseMs * 101 / 100 + 4 * Ledger.MAX_TICK_MS;
-                books.replaced.add(new Replaced(takeover.old, untilMs));
-            }
-        }
+        books.takeovers.forEach(takeover -> carryOver(books, takeover));
         books.takeovers.clear();
-        books.justReleased.clear();
-        books.replaced.removeIf(replaced -> replaced.untilMs < view.clockMs());
+        books.ended.keySet().removeIf(id -> !lines.isKept(id));
 
         Map<Object, Long> least = new HashMap<>(books.reserved);
         Map<Object, Long> most = new HashMap<>(books.reserved);
-        books.replaced.forEach(replaced -> add(most, replaced.held, 1));
+        books.ended.values().forEach(replaced -> add(most, replaced, 1));
         long dateMs = dates.committedMs(cell);
         books.highestDateMs = Math.max(books.highestDateMs, dateMs);
         for (Bill bill : books.bills) {
             long period = bill.period.at(dateMs);
-            boolean counts = dates.agree() && period <= bill.period.at(bill.dateMs);
-            boolean isGone = dates.agree()
-                    && !counts
+            boolean counts = period <= bill.period.at(bill.dateMs);
+            boolean isGone = !counts
                     && period > bill.period.at(bill.seenMs)
                     && bill.period.at(dateMs - BILLS_LINGER_MS) == period;
             least.merge(bill.budget, counts ? bill.amount : 0, Long::sum);
@@ -142,28 +136,35 @@ public final class ReleasedOnce implements Invariant {
     }
 
     /** Of a resource that has moved, a replacement may keep under the closed index what its predecessors held there. */
-    private void carryOver(Books books, Takeover takeover, Applied applied) {
-        Claims claims = applied.held().stream()
-                .filter(lease -> lease.id().equals(takeover.id))
-                .findFirst()
-                .orElseThrow()
-                .claims();
+    private void carryOver(Books books, Takeover takeover) {
         Held next = takeover.next;
-        int sign = books.live.containsKey(takeover.id) ? 1 : 0;
+        int sign = books.live.containsKey(takeover.admit.id()) ? 1 : 0;
         add(books.reserved, next, -sign);
-        takeover.old.room.forEach((key, amount) -> next.room.merge(key, amount, Math::max));
-        for (int index : claims.resources()) {
-            if (!takeover.estate.isOpen(index)
-                    && !takeover.estate.resource(index).isPool()) {
-                long carried = claims.amountOf(index);
-                long left = next.amounts.merge(takeover.estate.successor(index), -carried, Long::sum);
-                if (left < 0 || carried > takeover.old.room.getOrDefault(index, 0L)) {
-                    throw new Violation(this, takeover.id + " carries over more than it needs, or than was held");
-                }
-                next.amounts.put(index, carried);
+        requireNonNullElse(takeover.admit.carried(), Map.<String, Long>of()).forEach((name, carried) -> {
+            int index = takeover.estate.resourceIndex(name);
+            long left = next.amounts.merge(takeover.estate.successor(index), -carried, Long::sum);
+            if (left < 0 || takeover.room.stream().allMatch(old -> carried > old.amounts.getOrDefault(index, 0L))) {
+                throw new Violation(this, takeover.admit.id() + " carries over more than it needs, or than was held");
             }
-        }
+            next.amounts.put(index, carried);
+        });
         add(books.reserved, next, sign);
+    }
+
+    /** A shrink takes no more of a quota or of a site's pools than the old query held, whatever the estate now has. */
+    private static void keepOnlyLimitsOf(Held old, Held next, Estate estate) {
+        Map<Object, Long> before = new HashMap<>();
+        old.amounts.forEach((key, amount) ->
+                before.merge(key instanceof Integer index ? (Object) estate.successor(index) : key, amount, Long::sum));
+        next.amounts.keySet().removeIf(Pools.class::isInstance);
+        next.amounts.replaceAll((key, amount) -> estate.resource((Integer) key).isTenantQuota()
+                ? Math.min(amount, before.getOrDefault(key, 0L))
+                : amount);
+        before.forEach((key, amount) -> {
+            if (key instanceof Pools pools) {
+                next.amounts.put(key, Math.min(amount, next.amounts.getOrDefault(estate.compute(pools.site), 0L)));
+            }
+        });
     }
 
     private static Held held(Event.Admit admit, Estate estate) {
@@ -174,8 +175,7 @@ public final class ReleasedOnce implements Invariant {
                 amounts.put(new Pools(estate.siteIndex(name)), amount);
             }
         });
-        return new Held(
-                amounts, new HashMap<>(amounts), Math.round(admit.query().leaseS() * 1000));
+        return new Held(amounts);
     }
 
     private static void add(Map<Object, Long> totals, Held held, int sign) {

@@ -45,8 +45,13 @@ public final class TenantPromisesKept implements Invariant {
         if (event instanceof Event.Admit admit) {
             ClusterConfig config = capacities.estateOf(cell).charter();
             Holdings.limitOf(admit, config).ifPresent(tenant -> {
-                check(admit, "max_lease_s", admit.query().leaseS(), tenant.maxLeaseS());
-                check(admit, "max_query_usd", admit.decision().placement().usd(), tenant.maxQueryUsd());
+                Holders.Holder shrunk = holders.shrunkBy(admit);
+                if (shrunk == null || admit.query().leaseS() > shrunk.query.leaseS() + 1e-3) {
+                    check(admit, "max_lease_s", admit.query().leaseS(), tenant.maxLeaseS());
+                }
+                if (shrunk == null || admit.decision().placement().usd() > shrunk.usd * (1 + 1e-6) + 2e-6) {
+                    check(admit, "max_query_usd", admit.decision().placement().usd(), tenant.maxQueryUsd());
+                }
             });
             Holdings.billsOf(admit, config).forEach((budget, bill) -> spend(admit.id(), budget, bill));
         }
@@ -70,7 +75,7 @@ public final class TenantPromisesKept implements Invariant {
         long period = requireNonNull(BillingPeriod.of(budget)).at(dates.msOf(id));
         long total = spent.merge(new Budget(budget, period), bill, Long::sum);
         long limit = capacities.limitFor(id, budget);
-        if (dates.agree() && total > limit) {
+        if (total > limit) {
             throw new Violation(
                     this, id + " takes " + budget + " to " + total + " millionths of a dollar, of " + limit);
         }

@@ -8,6 +8,7 @@ import dev.tollgate.ledger.Batch;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Tampering;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,5 +97,17 @@ class BudgetDaysTest {
 
     private boolean spends(int cell, double usd) {
         return regions.fits(regions.costing(cell, usd));
+    }
+
+    @Test
+    void anIdleCellsNextLeaderKnowsTheDateThoughNoSiteAnswers() {
+        regions.stage.runFor(120);
+        regions.stage.world.setTampering(PlantedBugs.inEchoes(echo -> List.of()));
+        regions.stage.world.group(owner).elect(1, 0);
+        regions.stage.runFor(2);
+
+        assertThat(regions.fits(regions.pinned(owner, "na1", 1))).isFalse();
+        assertThat(regions.stage.world.group(owner).books().dateMs())
+                .isCloseTo(regions.stage.world.wallMs(), within(1000L));
     }
 }

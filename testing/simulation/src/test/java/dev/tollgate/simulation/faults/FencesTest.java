@@ -11,7 +11,6 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Tampering;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,16 +68,54 @@ class FencesTest {
         assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 85, false", "30, 85, true", "600, 590, false", "600, 590, true"})
+    void aKeptLoanComesBackWhenItsBorrowerIsLost(int leaseS, int keptS, boolean newHeirLeader) {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(leaseS));
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.loseAndFence(EU);
+        assertThat(regions.keeps(id, 20)).isTrue();
+        regions.stage.world.group(NA).stop();
+        if (newHeirLeader) {
+            regions.stage.world.group(AP).elect(1, 0);
+        }
+
+        regions.stage.runFor(keptS - 2);
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 121))).isFalse();
+        regions.stage.runFor(30);
+
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+    }
+
     @Test
-    @KnownBug("NEW40")
-    void aKeptLoanComesBackWhenItsBorrowerIsLost() {
+    void aBorrowerThatIsCutOffFromTheHeirStopsBeforeItsRoomIsGivenAway() {
         String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
         regions.move(AP, EUROPE, List.of(), null);
         regions.loseAndFence(EU);
-        regions.keeps(id, 20);
-        regions.stage.world.group(NA).stop();
-        regions.stage.runFor(200);
+        assertThat(regions.keeps(id, 120)).isTrue();
+        regions.cutOff(NA);
+
+        assertThat(regions.keeps(id, 75)).isTrue();
+        assertThat(regions.keeps(id, 20)).isFalse();
+        regions.stage.runFor(5);
         assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+
+        regions.stage.world.network().heal();
+        regions.stage.runFor(5);
+        assertThat(regions.fits(regions.pinned(NA, "eu1", 320))).isTrue();
+    }
+
+    @Test
+    void aKeptLoanOutlastsItsHeirToo() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.loseAndFence(EU);
+        regions.move(NA, EUROPE, List.of(), null);
+        regions.loseAndFence(AP);
+
+        assertThat(regions.keeps(id, 200)).isTrue();
+        assertThat(regions.fits(regions.pinned(NA, "eu1", 121))).isFalse();
+        assertThat(regions.fits(regions.pinned(NA, "eu1", 120))).isTrue();
     }
 
     @Test

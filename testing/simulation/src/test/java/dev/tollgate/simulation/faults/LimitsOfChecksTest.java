@@ -4,21 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.ClockReading;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.placement.Pricing;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.Watchers;
 import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.invariants.DatesAreTrue;
 import dev.tollgate.simulation.invariants.Invariant;
 import dev.tollgate.simulation.invariants.LoansAgree;
+import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.simulation.invariants.OneConfigPerVersion;
 import dev.tollgate.simulation.invariants.PlansNeverFail;
+import dev.tollgate.simulation.invariants.ReleasedOnce;
 import dev.tollgate.simulation.invariants.Violation;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
@@ -28,6 +36,9 @@ import org.junit.jupiter.api.Test;
 
 /** Faults that are planted by hand, just either side of a check's limit where it has one. */
 class LimitsOfChecksTest {
+    private static final Tampering DEAF_TO_RENEWALS =
+            PlantedBugs.inEntries(entry -> entry instanceof Entry.Renew renew ? new Entry.Read(renew.id()) : entry);
+
     @Test
     void aPlanThatThrows() {
         Stage stage = new Stage(3, 1);
@@ -74,6 +85,51 @@ class LimitsOfChecksTest {
         check.recorded(0, new Event.Fence(2, Instant.EPOCH, "na"));
         ClusterConfig next = stage.estate.charter().amend(stage.estate.topology());
         assertCaught(OneConfigPerVersion.class, () -> check.recorded(0, new Event.Amend(3, Instant.EPOCH, next)));
+    }
+
+    /** Every agent seems to be two days ahead. */
+    @Test
+    void aWrongDateThatGetsIntoTheLog() {
+        Regions regions = new Regions();
+        regions.admit(regions.pinned(0, "na1", 1));
+        regions.stage.world.setTampering(PlantedBugs.inEchoes(echo -> List.of(new Message.Echo(
+                echo.epoch(),
+                echo.nonce(),
+                echo.from(),
+                echo.to(),
+                echo.healthyMillicores(),
+                new ClockReading(0, 0, 2 * Regions.DAY_MS)))));
+        assertCaught(DatesAreTrue.class, () -> regions.stage.runFor(3));
+    }
+
+    @Test
+    void aLedgerThatKeepsAReplacedQuerysRoomAfterItsHolderHasHeard() {
+        Regions regions = new Regions();
+        String large = regions.admit(regions.pinned(0, "na1", 40).withLeaseS(600));
+        String small =
+                regions.admit(regions.pinned(0, "na1", 10).withLeaseS(600).withReplaces(large));
+        regions.stage.world.setTampering(DEAF_TO_RENEWALS);
+        assertCaught(ReleasedOnce.class, () -> regions.renew(small));
+    }
+
+    @Test
+    void aQueryThatGrowsBackAboveALoweredQuotaAfterItsHolderHasHeard() {
+        growBack(false);
+        assertCaught(NeverOverbooked.class, () -> growBack(true));
+    }
+
+    private static void growBack(boolean heard) {
+        Regions regions = new Regions(NeverOverbooked.class, new TenantLimit("default", 80.0, null, null));
+        int owner = regions.ownerOf("cores:default");
+        String large = regions.admit(regions.pinned(owner, "na1", 40).withLeaseS(600));
+        regions.setTenants(new TenantLimit("default", 5.0, null, null));
+        String small =
+                regions.admit(regions.pinned(owner, "na1", 10).withLeaseS(600).withReplaces(large));
+        regions.stage.world.setTampering(DEAF_TO_RENEWALS);
+        if (heard) {
+            regions.renew(small);
+        }
+        regions.admit(regions.pinned(owner, "na1", 40).withReplaces(small));
     }
 
     private static void takeALoanBackAfter(double seconds) {

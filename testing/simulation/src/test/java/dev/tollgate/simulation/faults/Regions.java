@@ -15,6 +15,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.simulation.invariants.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,15 @@ final class Regions {
     }
 
     Regions(List<Link> links, TenantLimit... tenants) {
-        stage = new Stage(new Topology(ThreeContinents.TOPOLOGY.sites(), links, List.of(tenants)), 3, 1);
+        this(Invariant.class, links, tenants);
+    }
+
+    Regions(Class<?> checker, TenantLimit... tenants) {
+        this(checker, ThreeContinents.TOPOLOGY.links(), tenants);
+    }
+
+    private Regions(Class<?> checker, List<Link> links, TenantLimit... tenants) {
+        stage = new Stage(new Topology(ThreeContinents.TOPOLOGY.sites(), links, List.of(tenants)), 3, 1, checker);
         stage.runFor(3);
     }
 

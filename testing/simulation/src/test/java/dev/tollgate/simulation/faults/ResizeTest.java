@@ -2,9 +2,14 @@ package dev.tollgate.simulation.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
-import dev.tollgate.testing.KnownBug;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,14 +36,134 @@ class ResizeTest {
                 .isBetween(7_490_000L, 7_530_000L);
     }
 
-    @Test
-    @KnownBug("Q2")
-    void aQueryCanShrinkUnderALimitThatIsNewerThanItself() {
+    @ParameterizedTest
+    @CsvSource({
+        "quota, 0",
+        "quota, 2",
+        "guarantee, 0",
+        "guarantee, 2",
+        "swap, 0",
+        "swap, 2",
+        "lease, 0",
+        "moved, 0",
+        "moved, 1",
+        "moved, 2"
+    })
+    void aQueryCanShrinkUnderALimitThatIsNewerThanItself(String change, int home) {
+        Regions regions = new Regions(Regions.guaranteed("default", change.equals("swap") ? "na1" : "na2", 200));
+        String held = regions.admit(regions.pinned(home, "na1", 300).withLeaseS(600));
+        switch (change) {
+            case "quota" -> regions.setTenants(new TenantLimit("default", 5.0, null, null));
+            case "lease" ->
+                regions.setTenants(new TenantLimit("default", null, null, null, null, 5.0, null, null, null, Map.of()));
+            case "moved" -> {
+                regions.move(Regions.EU, List.of("na1"), List.of(), null);
+                regions.editSite("na1", 1, Site.State.ACTIVE);
+            }
+            default -> regions.setTenants(Regions.guaranteed("other", "na1", 200));
+        }
+
+        for (int cores : List.of(250, 200)) {
+            held = regions.admit(
+                    regions.pinned(home, "na1", cores).withLeaseS(600).withReplaces(held));
+            regions.renew(held);
+        }
+
+        assertThat(regions.fits(regions.pinned(home, "na1", 201).withLeaseS(600).withReplaces(held)))
+                .isFalse();
+        if (change.equals("guarantee") || change.equals("swap")) {
+            assertThat(regions.fits(regions.pinned(home, "na1", 120).withTenant("other")))
+                    .isTrue();
+        }
+        regions.complete(held);
+        regions.stage.checkRecovery();
+    }
+
+    /** The old query moves $6 of data in an hour, and a minute has passed. */
+    @ParameterizedTest
+    @CsvSource({"10, 1, 6, admitted", "1, 10, 5.8, admitted", "6, 10, 5.8, admitted", "6, 10, 6, over_budget"})
+    void aShrinkNeedsBudgetOnlyForDataThatItMovesAgain(double daily, double each, double usd, String outcome) {
+        Regions regions = new Regions(Regions.withDailyBudget("default", 10));
+        String held = regions.admit(withCores(regions.costing(0, 6), 40).withLeaseS(600));
+        regions.setTenants(new TenantLimit("default", null, null, null, null, null, each, daily, null, Map.of()));
+        regions.stage.runFor(57);
+
+        assertThat(regions.reasonFor(regions.costing(0, usd).withReplaces(held)))
+                .isEqualTo(outcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 30", "true, 30", "true, 600"})
+    void aQueryCanShrinkWhileItsRoomsOwnerIsSilent(boolean moved, int leaseS) {
         Regions regions = new Regions();
-        String first = regions.admit(regions.pinned(0, "na1", 40).withLeaseS(600));
-        regions.setTenants(new TenantLimit("default", 5.0, null, null));
-        assertThat(regions.reasonFor(regions.pinned(0, "na1", 10).withReplaces(first)))
-                .isEqualTo("admitted");
+        String first = regions.admit(regions.pinned(Regions.NA, "eu1", 300).withLeaseS(leaseS));
+        if (moved) {
+            regions.move(Regions.AP, List.of("eu1"), List.of(), null);
+        }
+        regions.stage.world.group(Regions.EU).stop();
+        regions.stage.runFor(10);
+
+        String smaller = regions.admit(
+                regions.pinned(Regions.NA, "eu1", 200).withLeaseS(leaseS).withReplaces(first));
+
+        assertThat(regions.keeps(smaller, 120))
+                .as("for as long as the first would have run")
+                .isEqualTo(leaseS == 600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.99, 0.6, 0.05})
+    void soCanOneThatIsSpreadOverSitesAndFillsItsLinks(double part) {
+        Regions regions = new Regions();
+        String first = regions.admit(spread("first@na0", 1));
+        regions.setTenants(new TenantLimit("default", 5.0, 0.001, null));
+
+        regions.admit(spread("smaller@na0", part).withReplaces(first));
+    }
+
+    @Test
+    void aSlowReplacementThatIsNotHeardOfKeepsNoCreditForDataThatTheOldQueryMoves() {
+        Regions regions = new Regions(Regions.withDailyBudget("default", 10));
+        String first = regions.admit(withDurationS(regions.costing(0, 6), 100).withLeaseS(600));
+        String slow = regions.admit(regions.costing(0, 6).withLeaseS(600).withReplaces(first));
+        regions.stage.runFor(100);
+
+        assertThat(regions.reasonFor(regions.costing(0, 6).withReplaces(slow))).isEqualTo(Reasons.OVER_BUDGET);
+    }
+
+    @Test
+    void norDoesAQueryWhoseDataMovedWhileItsCellHadNoLeader() {
+        Regions regions = new Regions(Regions.withDailyBudget("default", 10));
+        String first = regions.admit(withDurationS(regions.costing(0, 6), 100).withLeaseS(600));
+        regions.stage.world.group(0).leader().pause();
+        regions.stage.world.moveDateOn(Duration.ofSeconds(100));
+        regions.stage.world.group(0).elect(1, 0);
+        regions.stage.runFor(2);
+
+        assertThat(regions.reasonFor(regions.costing(0, 6).withReplaces(first))).isEqualTo(Reasons.OVER_BUDGET);
+    }
+
+    @Test
+    void aLargerBillIsNoShrink() {
+        Regions regions = new Regions();
+        String first = regions.admit(withCores(regions.costing(0, 6), 40).withLeaseS(600));
+        regions.setTenants(new TenantLimit("default", 0.5, null, null));
+
+        assertThat(regions.fits(withDurationS(regions.costing(0, 60), 40_000).withReplaces(first)))
+                .isFalse();
+        assertThat(regions.fits(withDurationS(regions.costing(0, 6), 40_000).withReplaces(first)))
+                .isTrue();
+    }
+
+    @Test
+    void aSlowReplacementThatIsHeardOfKeepsItsCredit() {
+        Regions regions = new Regions(Regions.withDailyBudget("default", 10));
+        String first = regions.admit(withDurationS(regions.costing(0, 6), 100).withLeaseS(600));
+        String slow = regions.admit(regions.costing(0, 6).withLeaseS(600).withReplaces(first));
+        regions.complete(first);
+        regions.stage.runFor(100);
+
+        regions.admit(regions.costing(0, 6).withReplaces(slow));
     }
 
     @ParameterizedTest
@@ -61,5 +186,34 @@ class ResizeTest {
                 .isFalse();
         assertThat(regions.fits(regions.pinned(home, "na1", 1))).isFalse();
         assertThat(regions.renew(smaller).mayRun()).isTrue();
+    }
+
+    private static Query spread(String id, double part) {
+        List<Input> inputs = List.of(
+                new Input("a", List.of("na1"), 70, 700 * part, 3, true, null, null),
+                new Input("b", List.of("na2", "eu1"), 130, 910 * part, 7, true, null, null));
+        return new Query(id, 600, 1e9, "default", Map.of(), "na0", 0, null, 600, null, false, inputs);
+    }
+
+    private static Query withCores(Query query, double cores) {
+        Input input = query.inputs().get(0);
+        return query.withInputs(
+                List.of(new Input("", input.sites(), input.gb(), cores, 0, false, null, input.allowedSites())));
+    }
+
+    private static Query withDurationS(Query query, double seconds) {
+        return new Query(
+                query.id(),
+                seconds,
+                query.value(),
+                query.tenant(),
+                Map.of(),
+                null,
+                0,
+                null,
+                query.leaseS(),
+                query.computeSites(),
+                false,
+                query.inputs());
     }
 }

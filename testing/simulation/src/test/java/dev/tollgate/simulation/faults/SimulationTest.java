@@ -10,6 +10,7 @@ import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.Invariant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -33,6 +34,14 @@ class SimulationTest {
                         "release cancelled",
                         "release completed",
                         "release expired");
+    }
+
+    @Test
+    void soDoSeedsWhoseQueriesShrink() {
+        long shrinks = LongStream.rangeClosed(1, 60)
+                .map(seed -> Simulation.shrinking(seed).run(null).counts().getOrDefault("shrink", 0L))
+                .sum();
+        assertThat(shrinks).isPositive();
     }
 
     /** In this seed, the last claims for whole resources look like a burst. */

@@ -48,4 +48,16 @@ class SiteHealthTest {
         regions.stage.runFor(5);
         assertThat(regions.renew(id).lease().down()).containsExactly("na0>na1");
     }
+
+    @Test
+    void aRetiredSiteThatOnlySendsAQueryItsDataIsStillWatched() {
+        Regions regions = new Regions();
+        String id = regions.admit(regions.streaming(0, "na1", "na0", 1));
+        regions.editSite("na1", 10, Site.State.RETIRED);
+
+        regions.stage.world.setSiteDown(1, true);
+        regions.stage.runFor(3);
+
+        assertThat(regions.renew(id).lease().down()).contains("na1");
+    }
 }

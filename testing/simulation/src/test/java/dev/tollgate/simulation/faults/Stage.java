@@ -37,13 +37,20 @@ final class Stage {
     }
 
     Stage(Topology topology, int cells, long seed) {
+        this(topology, cells, seed, Invariant.class);
+    }
+
+    /** Only the checks of that class run. */
+    Stage(Topology topology, int cells, long seed, Class<?> checker) {
         dice = new FaultDice(seed);
         ClusterConfig config = ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
         estate = new Estate(config);
         world = new World(estate, Policies.named(Policies.DEFAULT));
         scheduler = world.scheduler();
         calls = new Calls(world);
-        invariants = Invariant.all(world);
+        invariants = Invariant.all(world).stream()
+                .filter(one -> checker.isInstance(one) || one instanceof Invariant.Bookkeeper)
+                .toList();
         watchers.addAll(invariants);
         watchers.add(new Watcher() {
             @Override

@@ -1,0 +1,61 @@
+package dev.tollgate.admission.scheduling;
+
+import dev.tollgate.admission.state.Pins;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.Shrink;
+import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.ledger.TenantClaims;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.placement.Planner;
+import dev.tollgate.placement.Verdict;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a replacement as a {@link Shrink}: on the old query's room alone, at no price. Only money that is new counts. */
+final class ShrinkPlanner {
+    private final ResourceStates states;
+    private final Planner planner;
+
+    ShrinkPlanner(ResourceStates states, Planner planner) {
+        this.states = states;
+        this.planner = planner;
+    }
+
+    /** Null if it is no shrink. */
+    @Nullable
+    Plan plan(Query query, HeldLease old, long unspentMicroUsd) {
+        Estate estate = states.estate();
+        TenantLimit tenant = old.shrinkingUnder(estate.rulesOf(query.tenant()));
+        if (!tenant.allowsLease(query) || wouldLoseItsPin(query, old)) {
+            return null;
+        }
+        Verdict verdict =
+                states.withOnly(old.claims().afterMoves(estate), () -> planner.plan(query, Query.MAX_VALUE, states));
+        if (!(verdict instanceof Verdict.Place place)) {
+            return null;
+        }
+        Placement placement = place.admission().placement();
+        Claims wanted = Claims.of(estate, query.tenant(), placement.reserved());
+        Claims kept = wanted == null ? null : Shrink.keptOf(old.claims(), wanted, estate);
+        if (kept == null || !tenant.allowsBill(placement)) {
+            return null;
+        }
+        Claims bill = TenantClaims.ofBill(estate, tenant, TenantClaims.microUsd(placement) - unspentMicroUsd);
+        Decision.Rejection over = Refusals.overQuota(query, bill, states);
+        return over == null
+                ? new Plan(verdict, kept.plus(bill), null, true)
+                : Plan.refusing(Refusals.blameMovedData(over));
+    }
+
+    /** A silent owner can extend no pin, so a shorter lease would end sooner than the old one is promised. */
+    private boolean wouldLoseItsPin(Query query, HeldLease old) {
+        return Pins.mayBeNeededBy(old)
+                && query.leaseS() * 1000 < old.lengthMs()
+                && Arrays.stream(old.claims().resources()).anyMatch(states::hasSilentTermOwner);
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tollgate.simulation.invariants;
+
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Query;
+import dev.tollgate.replay.world.LeaderProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The replaced queries whose room may still be kept: until their holders are known to have heard, or their leases would have ended. */
+final class Lines implements Invariant.Bookkeeper {
+    private record Place(int cell, long epoch, long seq) {}
+
+    private record Kept(int cell, long untilMs) {}
+
+    private final Map<Place, Batch> uncommitted = new HashMap<>();
+    private final Map<String, Query> admitted = new HashMap<>();
+    private final Map<String, Kept> kept = new HashMap<>();
+
+    /** A request about one of these may come from a holder that has not heard of the latest, or from another holder. */
+    private final Set<String> replacedOrResumed = new HashSet<>();
+
+    boolean isKept(String id) {
+        return kept.containsKey(id);
+    }
+
+    /** The query, and those before it in its line that are kept. */
+    List<String> roomOf(String id) {
+        List<String> line = new ArrayList<>(List.of(id));
+        for (Query query = admitted.get(id);
+                query != null && query.replaces() != null;
+                query = admitted.get(query.replaces())) {
+            if (isKept(query.replaces())) {
+                line.add(query.replaces());
+            }
+        }
+        return line;
+    }
+
+    @Override
+    public void proposed(LeaderProcess leader, Batch batch) {
+        uncommitted.put(new Place(leader.cell(), batch.epoch(), batch.seq()), batch);
+    }
+
+    @Override
+    public void committed(int cell, Applied applied) {
+        Batch batch = uncommitted.remove(new Place(cell, applied.epoch(), applied.seq()));
+        for (int place = 0; batch != null && place < batch.entries().size(); place++) {
+            Entry entry = batch.entries().get(place);
+            if (entry instanceof Entry.Admit admit
+                    && applied.outcomes().get(place) instanceof Outcome.Found found
+                    && found.first()) {
+                admit(cell, admit.query(), applied);
+            } else if (entry instanceof Entry.Resume resume) {
+                replacedOrResumed.add(resume.id());
+            } else if (entry instanceof Entry.Renew renew) {
+                heardOf(renew.id());
+            } else if (entry instanceof Entry.Complete complete) {
+                heardOf(complete.id());
+                kept.remove(complete.id());
+            } else if (entry instanceof Entry.Cancel cancel) {
+                kept.remove(cancel.id());
+            }
+        }
+        kept.values()
+                .removeIf(
+                        old -> old.cell == cell && old.untilMs < applied.books().clockMs());
+    }
+
+    private void admit(int cell, Query query, Applied applied) {
+        admitted.put(query.id(), query);
+        Query old = admitted.get(query.replaces());
+        if (old != null && applied.books().estate().hasLevel(FeatureLevel.TWO)) {
+            replacedOrResumed.add(old.id());
+            // A lease is somewhat longer than its holder is promised, and ends with a tick.
+            kept.put(
+                    old.id(),
+                    new Kept(
+                            cell,
+                            applied.books().clockMs() + Math.round(old.leaseS() * 1010) + 4 * Ledger.MAX_TICK_MS));
+        }
+    }
+
+    private void heardOf(String id) {
+        if (!replacedOrResumed.contains(id)) {
+            roomOf(id).forEach(kept::remove);
+        }
+    }
+}
