@@ -69,6 +69,14 @@ class FoundingTest {
                     .withThrowableThat()
                     .withMessageContaining("of another cluster");
             cell.assertKeeps(cell.admitted());
+
+            // One from before feature level 2 has no origin, and is given up for lack of a known stamp.
+            cell.stop(0);
+            Files.delete(cell.folder(0).resolve("origin.smile"));
+            cell.start(0);
+
+            cell.awaitAgreement();
+            assertThat(cell.get(0).find("foreign0")).isNull();
         }
     }
 

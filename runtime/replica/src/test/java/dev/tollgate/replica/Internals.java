@@ -9,7 +9,7 @@ final class Internals {
     private Internals() {}
 
     static RaftServer.Division division(Replica replica) throws ReflectiveOperationException, IOException {
-        RaftServer server = (RaftServer) read(read(replica, "consensus"), "server");
+        RaftServer server = (RaftServer) read(read(read(replica, "consensus"), "engine"), "server");
         return server.getDivision(server.getGroupIds().iterator().next());
     }
 

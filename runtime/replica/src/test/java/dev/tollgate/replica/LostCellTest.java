@@ -153,10 +153,7 @@ class LostCellTest {
             cell.empty(replica);
             Files.move(root.resolve("copy" + replica), cell.folder(replica));
             if (!marked) {
-                Files.delete(DataFolder.existing(cell.folder(replica)).backupMark());
-                // Like a snapshot of the volume, a folder that was used and has no seal yet cannot be told from the
-                // original.
-                Files.createFile(cell.folder(replica).resolve("lock"));
+                cell.passForSnapshot(replica);
             }
         }
         return saved;

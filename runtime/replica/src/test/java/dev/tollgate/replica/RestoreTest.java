@@ -2,13 +2,17 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.OperatorOverride;
+import dev.tollgate.replica.store.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +54,60 @@ class RestoreTest {
             restoreAll(cell, 5, 3);
 
             cell.admit("new", 1);
+            cell.awaitAgreement();
+        }
+    }
+
+    /** Both overrides go on in the same term, so only the stamps tell the two histories apart. */
+    @Test
+    void aBackupFromBetweenTwoRestoresIsSetAside() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("kept", 1);
+            backUp(cell, 3);
+            for (int copy = 0; copy < 3; copy++) {
+                Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("again" + copy));
+            }
+            restoreAll(cell, 3, 0);
+            cell.admit("given-up", 1);
+            cell.awaitAgreement();
+            Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("between"));
+            for (int copy = 0; copy < 3; copy++) {
+                Files.move(root.resolve("again" + copy), root.resolve("backup" + copy));
+            }
+            restoreAll(cell, 3, 0);
+            List<Decision> later = cell.admit("later", 20);
+            cell.awaitAgreement();
+
+            restore(cell, 0, root.resolve("between"));
+            cell.start(0);
+
+            cell.awaitAgreement();
+            cell.assertKeeps(later);
+            assertThat(cell.get(0).find("given-up0")).isNull();
+            assertThat(cell.folder(0)).isDirectoryContaining("glob:**/unproven-*");
+        }
+    }
+
+    /** As backups from before feature level 2, these have no origin. The override is given where the shortest is. */
+    @Test
+    void anOverrideOnBackupsOfTwoClustersGoesOnWithOneHistory() throws Exception {
+        try (TestCell twin = new TestCell(root.resolve("twin"), 3, TestCell.PLAIN, 0).startAll();
+                TestCell cell = new TestCell(root.resolve("real"), 3, TestCell.PLAIN, 0).startAll()) {
+            twin.admit("foreign", 1);
+            twin.awaitAgreement();
+            Backup.take(DataFolder.existing(twin.folder(0)), root.resolve("foreign"));
+            Position foreignEnd = twin.get(twin.leader()).committed();
+            TestCell.awaitTrue(() -> {
+                cell.admit("q" + cell.admitted().size() + "-", 5);
+                return cell.get(0).committed().index() > foreignEnd.index() + 20;
+            });
+            backUp(cell, 3);
+            Folders.delete(root.resolve("backup1"));
+            Files.move(root.resolve("foreign"), root.resolve("backup1"));
+            Files.deleteIfExists(root.resolve("backup1/origin.smile"));
+
+            restoreAll(cell, 3, 1);
+
             cell.awaitAgreement();
         }
     }

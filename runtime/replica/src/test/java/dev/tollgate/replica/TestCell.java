@@ -228,6 +228,14 @@ final class TestCell implements AutoCloseable {
         FileUtils.deleteFully(folder(replica));
     }
 
+    /** A snapshot of a volume keeps its seal, and no copy of files does. But an earlier release's is sealed as found. */
+    void passForSnapshot(int replica) throws IOException {
+        for (String name : List.of("seal", "founding.json", "backup")) {
+            Files.deleteIfExists(folder(replica).resolve(name));
+        }
+        Files.write(folder(replica).resolve("lock"), new byte[0]);
+    }
+
     Replica get(int replica) {
         return running.get(replica);
     }

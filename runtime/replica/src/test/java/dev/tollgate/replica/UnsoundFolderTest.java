@@ -1,11 +1,13 @@
 package dev.tollgate.replica;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
-import dev.tollgate.replica.store.Seal;
-import dev.tollgate.testing.KnownBug;
+import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Terms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +31,40 @@ class UnsoundFolderTest {
 
             admitAndStop(cell);
             putBack(cell, root.resolve("copy"));
+
+            assertWaits(cell);
+        }
+    }
+
+    @Test
+    void norIsOneThatIsWrittenBackOverTheSameFiles() throws IOException {
+        try (TestCell cell = agreed()) {
+            cell.stop(1);
+            copy(cell.folder(2), root.resolve("copy"));
+
+            admitAndStop(cell);
+            try (Stream<Path> files = Files.walk(root.resolve("copy"))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    Path original = cell.folder(2).resolve(root.resolve("copy").relativize(file));
+                    if (Files.exists(original)) {
+                        Files.write(original, Files.readAllBytes(file));
+                    }
+                }
+            }
+
+            assertWaits(cell);
+        }
+    }
+
+    @Test
+    void norIsOneWithAFlippedBitInItsNewestRecords() throws IOException {
+        try (TestCell cell = agreed()) {
+            cell.stop(1);
+            admitAndStop(cell);
+
+            byte[] log = Files.readAllBytes(cell.openSegment(2));
+            log[new String(log, ISO_8859_1).indexOf("late0")] ^= 1;
+            Files.write(cell.openSegment(2), log);
 
             assertWaits(cell);
         }
@@ -81,25 +117,31 @@ class UnsoundFolderTest {
         }
     }
 
-    /** A snapshot keeps the inodes, so its seal holds. */
+    /** A snapshot keeps its seal, so only what another node has stored can tell. That node is awaited. */
     @Test
-    @KnownBug("OP18")
     void norIsASnapshotOfItsVolume() throws IOException {
         try (TestCell cell = agreed()) {
             cell.stop(1);
             copy(cell.folder(2), root.resolve("snapshot"));
-            admitAndStop(cell);
+            cell.admit("late", 1);
+            Position seen = cell.get(cell.leader()).committed();
+            cell.stop(0, 2);
             putBack(cell, root.resolve("snapshot"));
-            Seal.affix(DataFolder.existing(cell.folder(2)));
+            cell.passForSnapshot(2);
             cell.empty(0);
+            cell.hearing = Hearing.ASKED;
 
             cell.startAll();
 
-            TestCell.awaitTrue(() -> cell.findLeader().isPresent()
-                    || String.valueOf(cell.get(2).obstacle()).contains("may be missing"));
-            if (cell.findLeader().isPresent()) {
-                cell.assertKeeps(cell.admitted());
+            for (int replica = 0; replica < 3; replica++) {
+                cell.awaitObstacle(replica, "no node has answered");
             }
+            for (int replica = 0; replica < 3; replica++) {
+                cell.get(replica).witnessed("agent", seen, Terms.NO_STAMP);
+                cell.get(replica).witnessesHeard(Hearing.ENOUGH);
+            }
+            cell.awaitObstacle(2, "gone back in time");
+            assertThat(cell.findLeader()).isEmpty();
         }
     }
 

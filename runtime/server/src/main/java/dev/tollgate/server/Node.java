@@ -11,10 +11,12 @@ import dev.tollgate.server.http.Metrics;
 import dev.tollgate.server.http.WarmUp;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.server.routing.Sightings;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.HostNames;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
@@ -60,7 +62,10 @@ public final class Node implements AutoCloseable {
         HostNames.followChanges();
         Node node = new Node();
         try {
-            node.assemble(node.keep(ConfigFile.watch(configFile)), replicas);
+            node.assemble(
+                    node.keep(ConfigFile.watch(configFile)),
+                    requireNonNull(configFile.toAbsolutePath().getParent()),
+                    replicas);
             return node;
         } catch (IOException | RuntimeException fault) {
             node.close();
@@ -81,14 +86,16 @@ public final class Node implements AutoCloseable {
         stopped.complete(null);
     }
 
-    private void assemble(Watched<NodeConfig> file, ReplicaStarter replicas) throws IOException {
+    private void assemble(Watched<NodeConfig> file, Path configFolder, ReplicaStarter replicas) throws IOException {
         NodeConfig config = file.get();
         NodeConfig.Security security = config.security();
         Tls tls = security == null ? null : tls(security);
         Authenticator gate = gate(security);
+        Sightings sightings = new Sightings(FoundingTicket.sightingsOf(configFolder, config.name()), config.founding());
+        stopSteps.push(sightings::close);
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
-        Switchboard switchboard = new Switchboard(loops, config, tls);
+        Switchboard switchboard = new Switchboard(loops, config, tls, sightings);
         ClusterRouter cluster = ClusterRouter.of(switchboard, config);
         if (tls != null) {
             tls.expectCallers(new Peers(config).serving());

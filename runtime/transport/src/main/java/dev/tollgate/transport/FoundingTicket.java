@@ -18,6 +18,11 @@ public final class FoundingTicket {
         return ticket.resolveSibling(ticket.getFileName().toString().replaceFirst("\\.found$", ".used.found"));
     }
 
+    /** Where a node keeps what it has seen the cells commit. Like a stub, it shows that they have been founded. */
+    public static Path sightingsOf(Path configFolder, String node) {
+        return configFolder.resolve(node + ".seen.found");
+    }
+
     public static boolean isOne(Path file) {
         return file.toString().endsWith(".found");
     }

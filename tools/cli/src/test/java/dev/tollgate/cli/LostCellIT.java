@@ -40,9 +40,10 @@ class LostCellIT {
             cluster.pause(names);
             copy(dir.resolve("data"), folder.resolve("copies"));
             cluster.resume(names);
-            // Seals would expose these copies, though not snapshots of the volumes. A folder with none is sealed as
-            // found.
+            // Seals would expose these copies, though not snapshots of the volumes. An earlier release's folder,
+            // which lacks these, is sealed as found.
             for (String name : names) {
+                Files.deleteIfExists(folder.resolve("copies").resolve(name).resolve("founding.json"));
                 Files.deleteIfExists(folder.resolve("copies").resolve(name).resolve("seal"));
             }
             Node agent = cluster.nodes().node("a-agent-1");
@@ -55,7 +56,12 @@ class LostCellIT {
             cluster.restart(names);
             assertStopped(replicas.get(0), "has seen the cell commit");
 
-            // No process is left that knows anything, and the folder is set up anew, as by another up.
+            // It has stored that, so it still knows once every node has restarted.
+            cluster.killAll();
+            cluster.restart(cluster.nodes().nodes().stream().map(Node::name).toArray(String[]::new));
+            assertStopped(cluster.nodes().node(names[0]), "has seen the cell commit");
+
+            // The folder is set up anew, as by another up.
             cluster.killAll();
             Folders.delete(dir.resolve("data"));
             LocalCluster.prepare(dir, Options.of(Launch.THREE_SITES), Lifetime.ATTACHED);

@@ -145,7 +145,12 @@ final class AppendGate {
         if (term != leaderTerm) {
             result.complete(RaftMessages.notLeader(reply, term));
         } else if (synced) {
-            result.complete(reply);
+            try {
+                log.sealSynced();
+                result.complete(reply);
+            } catch (IOException fault) {
+                result.completeExceptionally(fault);
+            }
         } else if (log.division().getInfo().isAlive()) {
             SOON.execute(() -> settle(reply, leaderTerm, result));
         } else {

@@ -156,7 +156,7 @@ final class ElectionTimer {
     private boolean adoptLaterTerm(Map<String, Poll> polls, long term) throws IOException {
         long highest = polls.values().stream()
                 .map(Poll::status)
-                .mapToLong(status -> status == null ? 0 : status.term())
+                .mapToLong(status -> status == null || status.isStarting() ? 0 : status.term())
                 .max()
                 .orElse(0);
         if (highest > term) {

@@ -16,6 +16,7 @@ import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Terms;
 import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -146,7 +147,12 @@ final class LedgerMachine extends BaseStateMachine {
         // While paused, the checkpoint that is about to be loaded includes this entry.
         if (!paused) {
             try {
+                // A leader's own sync counts towards the commit.
+                log.sealSynced();
                 apply(transaction);
+            } catch (IOException fault) {
+                listener.failed(fault);
+                throw new UncheckedIOException(fault);
             } catch (RuntimeException | OutOfMemoryError fault) {
                 listener.failed(fault);
                 throw fault;
@@ -159,7 +165,7 @@ final class LedgerMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         State now = state;
         Position position = new Position(entry.getTerm(), entry.getIndex());
-        terms = terms.with(position, stampOf(entry));
+        terms = terms.with(position, LoggedTerms.stampOf(entry));
         ByteString bytes = now.pieces.add(entry.getStateMachineLogEntry().getLogData());
         if (bytes == null) {
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -171,7 +177,7 @@ final class LedgerMachine extends BaseStateMachine {
         Applied applied = now.ledger.apply(batch);
         now.history.endBatch();
         if (now.ledger.hasLevel(FeatureLevel.TWO)) {
-            terms = terms.withOrigin(stampOf(entry));
+            terms = terms.withOrigin(LoggedTerms.stampOf(entry));
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         if (applied == null) {
@@ -183,15 +189,6 @@ final class LedgerMachine extends BaseStateMachine {
         if (now.schedule.applied(bytes.size())) {
             checkpoint(now, position);
         }
-    }
-
-    /** Each process proposes under a random ID of its own, which Ratis logs. */
-    private static long stampOf(LogEntryProto entry) {
-        return entry.getStateMachineLogEntry()
-                        .getClientId()
-                        .asReadOnlyByteBuffer()
-                        .getLong()
-                | 1;
     }
 
     private void checkpoint(State now, Position position) {

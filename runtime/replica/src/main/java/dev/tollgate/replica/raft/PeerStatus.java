@@ -2,6 +2,7 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Starts.Start;
+import dev.tollgate.replica.store.Terms;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param starts its stored {@link Roster}. Null from the release before this one, which passes over it.
      * @param founding the digest of what its log starts from. Null likewise.
      * @param origin what tells its cell from one that was founded alike, or zero
+     * @param terms the latest terms of its records. Null from the release before this one.
      */
     record Details(
             boolean leads,
@@ -33,7 +35,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             Callback callback,
             @Nullable Map<String, Start> starts,
             @Nullable String founding,
-            long origin) {}
+            long origin,
+            @Nullable Terms terms) {}
 
     /**
      * How far the restart rule lets it take part.
@@ -41,8 +44,10 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param votesFor the shortest log that it would vote for, or null if it does not vote yet
      * @param restored its folder has no seal: it is new, a copy or damaged, and has not caught up since
      * @param acceptsLoss the operator has overridden the rule there, and the cell has had no leader since
+     * @param torn its seal holds, but it found a bad last record after a power loss, and has not caught up since
      */
-    record Readiness(@Nullable Position votesFor, boolean mayStand, boolean restored, boolean acceptsLoss) {}
+    record Readiness(
+            @Nullable Position votesFor, boolean mayStand, boolean restored, boolean acceptsLoss, boolean torn) {}
 
     /**
      * Its contact with a leader.
@@ -76,6 +81,11 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
 
     int voterCount() {
         return details.voters.size();
+    }
+
+    /** The release before this one does not call an empty folder restored. */
+    boolean isSealed() {
+        return term > 0 && !details.readiness.restored;
     }
 
     /** Whether it has yet to find its floor. */

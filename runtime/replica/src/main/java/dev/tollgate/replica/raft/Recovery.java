@@ -10,6 +10,7 @@ import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Every other replica answers twice, from the same process.
  * </ul>
  *
- * <p>The second way needs most folders to be sound, and a folder counts as sound only by its {@link Seal}.
+ * <p>The second way needs most folders to be sound, and a folder counts as sound only by its {@link Seal}. Either
+ * way, records whose {@link Provenance} is in doubt count for nothing.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -46,11 +48,15 @@ final class Recovery {
     private final Roster roster;
     private final Founding founding;
     private final DataFolder data;
+    private final Seal seal;
+    private final LoggedTerms terms;
     private Map<String, PeerStatus> firstRound = Map.of();
     private long firstRoundNanos;
     private @Nullable Position newEntry;
     private volatile boolean founder;
     private volatile boolean lossAccepted;
+    private volatile boolean stranger;
+    private volatile boolean owesOverride;
     private volatile long overriddenInTerm = -1;
     private volatile String obstacle = "it has just started";
 
@@ -61,7 +67,11 @@ final class Recovery {
             StatusPoller poller,
             Roster roster,
             Founding founding,
-            DataFolder data) {
+            DataFolder data,
+            Seal seal,
+            LoggedTerms terms) {
+        this.seal = seal;
+        this.terms = terms;
         this.log = log;
         this.rule = rule;
         this.witnesses = witnesses;
@@ -80,22 +90,38 @@ final class Recovery {
     PeerStatus.Readiness readiness() {
         boolean acceptsLoss = log.last().term() < overriddenInTerm && rule.floorTerm() >= overriddenInTerm;
         return new PeerStatus.Readiness(
-                rule.votesFor(), rule.mayStand(log.term() + 1), !roster.isSealed(), acceptsLoss);
+                rule.votesFor(), rule.mayStand(log.term() + 1), !seal.holds(), acceptsLoss, seal.isTorn());
+    }
+
+    /** Whether it can go on only without its records. */
+    boolean isStranger() {
+        return stranger;
+    }
+
+    /** Goes on from where this replica was before it set its records aside. */
+    void takeOver(Recovery before) {
+        owesOverride = before.owesOverride;
+    }
+
+    /** Whether it has taken the operator's order, and has yet to carry it out. */
+    boolean owesOverride() {
+        return owesOverride;
     }
 
     void step(Members members) throws IOException {
-        if (!rule.knowsFloor()) {
+        if (!rule.knowsFloor() && !stranger) {
             members.others().forEach(poller::poll);
             Map<String, PeerStatus> heard = heardSince(members, startedNanos);
             Floor floor = knowsEveryVoter(members, heard) && takeName(members, heard)
                     ? findFloor(members, counted(heard))
                     : null;
-            if (floor != null) {
+            if (floor != null && !stranger) {
                 learn(floor);
             }
         }
-        if (!roster.isSealed() && roster.holdsName() && rule.caughtUp() && hasSyncedFloor()) {
-            roster.seal();
+        if ((!seal.holds() || seal.isTorn()) && roster.holdsName() && rule.caughtUp() && hasSyncedFloor()) {
+            log.sealSynced();
+            seal.affix();
         }
         if (founder && !log.applied().equals(Position.NONE)) {
             data.remove(data.founderMark());
@@ -110,7 +136,7 @@ final class Recovery {
 
     /** Whether the folder is sound again, with nothing given up on the way. */
     boolean hasRecoveredAll() {
-        return rule.caughtUp() && roster.isSealed() && !lossAccepted;
+        return rule.caughtUp() && seal.holds() && !lossAccepted;
     }
 
     /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
@@ -160,14 +186,53 @@ final class Recovery {
         LOG.warn("On the operator's order, trusting {} alone. Records held only elsewhere are lost.", heard.keySet());
         lossAccepted = true;
         roster.takeName();
-        Floor floor = highest(heard.values());
-        overriddenInTerm = witnesses.termAfterLoss(floor.term());
-        learn(new Floor(overriddenInTerm, floor.position(), floor.voters()));
+        Provenance provenance = provenance(members, heard, true);
+        stranger = provenance.isStranger(members.self());
+        owesOverride = stranger;
+        if (!stranger) {
+            Floor floor = highest(withoutStrangers(heard, provenance));
+            overriddenInTerm = witnesses.termAfterLoss(floor.term());
+            learn(new Floor(overriddenInTerm, floor.position(), floor.voters()));
+        }
     }
 
-    private @Nullable Floor findFloor(Members members, Map<String, PeerStatus> heard) {
-        Floor floor = fromLeader(members, heard.values());
-        return floor != null ? floor : fromEveryone(members, heard);
+    private @Nullable Floor findFloor(Members members, Map<String, PeerStatus> heard) throws IOException {
+        boolean overridden = heard.values().stream()
+                .anyMatch(one -> one.details().readiness().acceptsLoss());
+        Provenance provenance = provenance(members, heard, overridden);
+        String ahead = overridden ? null : provenance.inexplicable(members.size());
+        if (ahead != null) {
+            obstacle = "the folder of " + ahead + " has records of a term that most replicas have never heard of. If it"
+                    + " is a wrong backup, or was missing at an override, empty it. If the other folders are old, it"
+                    + " may hold acknowledged records." + OVERRIDE;
+            return null;
+        }
+        Collection<PeerStatus> ours = withoutStrangers(heard, provenance);
+        Floor floor = fromLeader(members, ours);
+        if (floor == null && hasHeardEveryone(members, heard, overridden)) {
+            floor = highest(ours);
+        }
+        stranger = floor != null && provenance.isStranger(members.self());
+        return floor;
+    }
+
+    private Provenance provenance(Members members, Map<String, PeerStatus> heard, boolean overridden)
+            throws IOException {
+        List<Provenance.Folder> folders = new ArrayList<>();
+        folders.add(new Provenance.Folder(
+                members.self(), isSealed(), !rule.knowsFloor(), log.term(), log.last(), terms.get()));
+        heard.forEach((name, status) -> folders.add(Provenance.Folder.of(name, status)));
+        return new Provenance(folders, overridden);
+    }
+
+    private boolean isSealed() {
+        return log.term() > 0 && seal.holds();
+    }
+
+    private static Collection<PeerStatus> withoutStrangers(Map<String, PeerStatus> heard, Provenance provenance) {
+        Map<String, PeerStatus> ours = new HashMap<>(heard);
+        ours.keySet().removeIf(provenance::isStranger);
+        return ours.values();
     }
 
     private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
@@ -195,9 +260,9 @@ final class Recovery {
     }
 
     /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */
-    private @Nullable Floor fromEveryone(Members members, Map<String, PeerStatus> heard) {
+    private boolean hasHeardEveryone(Members members, Map<String, PeerStatus> heard, boolean overridden) {
         if (heard.size() < members.others().size()) {
-            return null;
+            return false;
         }
         if (!firstRound.keySet().equals(heard.keySet())
                 || heard.keySet().stream()
@@ -208,34 +273,36 @@ final class Recovery {
         }
         Map<String, PeerStatus> second = counted(heardSince(members, firstRoundNanos));
         if (!second.equals(heard)) {
-            return null;
+            return false;
         }
-        String loss = evidentLoss(second);
+        if (overridden) {
+            lossAccepted = true;
+        }
+        String loss = overridden ? null : evidentLoss(second);
         if (loss != null) {
             obstacle = loss;
-            return null;
+            return false;
         }
-        return hasHeardWitnesses(second.values()) ? highest(second.values()) : null;
+        return hasHeardWitnesses(second.values());
     }
 
     private boolean hasHeardWitnesses(Collection<PeerStatus> heard) {
         boolean allStarting = heard.stream().allMatch(PeerStatus::isStarting);
-        boolean needsEnough = allStarting && !(founder && log.last().equals(Position.NONE));
+        // Beside a lost folder, one more that has gone back in time is enough to lose a record.
+        boolean oneLost = heard.stream().noneMatch(PeerStatus::leads)
+                && !(isSealed() && heard.stream().allMatch(PeerStatus::isSealed));
+        boolean needsEnough =
+                (allStarting || oneLost) && !(founder && log.last().equals(Position.NONE));
         Hearing hearing = witnesses.hearing();
         if (needsEnough && hearing == Hearing.ASKED) {
-            obstacle =
-                    "every replica has just started, and no node has answered that would know if their disks had gone"
-                            + " back in time. Start the agents of the cell's sites, or mend the network." + OVERRIDE;
+            obstacle = "the cell is starting, and no node has answered that would know if its disks had gone"
+                    + " back in time. Start the agents of the cell's sites, or mend the network." + OVERRIDE;
         }
         return hearing == Hearing.ENOUGH || (hearing == Hearing.ASKED && !needsEnough);
     }
 
     /** The cases in which most disks may have lost their records. */
     private @Nullable String evidentLoss(Map<String, PeerStatus> heard) {
-        if (heard.values().stream().anyMatch(one -> one.details().readiness().acceptsLoss())) {
-            lossAccepted = true;
-            return null;
-        }
         PeerStatus furthest = heard.values().stream()
                 .filter(one -> !log.last().reaches(one.last()))
                 .max(Comparator.comparing(PeerStatus::last))
@@ -251,11 +318,15 @@ final class Recovery {
         // A log needs a leader, and a leader a majority of votes. So if a majority has no term, it has lost its disks.
         long lost = voters.stream()
                 .map(heard::get)
-                .filter(one -> one == null
-                        ? log.term() == 0 || !roster.isSealed()
-                        : one.term() == 0 || one.details().readiness().restored())
+                .filter(one -> one == null ? !isSealed() : !one.isSealed())
                 .count();
-        return 2 * lost > voters.size()
+        // A power loss may tear every log. Beside a lost folder, what looks torn may be damage in the only copy.
+        long torn = voters.stream()
+                .map(heard::get)
+                .filter(one ->
+                        one == null ? seal.isTorn() : one.details().readiness().torn())
+                .count();
+        return lost > 0 && 2 * (lost + torn) > voters.size()
                 ? "most replicas of the cell have empty disks, backups, copies or damaged folders, so acknowledged"
                         + " records may be missing."
                         + OVERRIDE

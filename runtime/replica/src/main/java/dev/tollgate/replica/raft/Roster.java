@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Roster {
     private final DataFolder data;
+    private final Seal seal;
     private final String self;
     private final long incarnation;
     private final Map<String, Start> known;
@@ -25,16 +26,15 @@ final class Roster {
 
     private volatile Map<String, Start> saved;
     private volatile @Nullable Start own;
-    private volatile boolean sealed;
 
-    Roster(DataFolder data, String self, long incarnation) throws IOException {
+    Roster(DataFolder data, Seal seal, String self, long incarnation) throws IOException {
         this.data = data;
         this.self = self;
         this.incarnation = incarnation;
         saved = Starts.read(data);
         known = new ConcurrentHashMap<>(saved);
         ofFolder = saved.get(self);
-        sealed = Seal.holds(data);
+        this.seal = seal;
     }
 
     /** It has its effect at once, and is told to others once {@link #save} has run. */
@@ -98,16 +98,6 @@ final class Roster {
         return saved;
     }
 
-    /** Whether the folder has a seal, and is the one that this replica last ran on. */
-    boolean isSealed() {
-        return sealed;
-    }
-
-    void seal() throws IOException {
-        Seal.affix(data);
-        sealed = true;
-    }
-
     /** One thread makes all the calls that write. */
     void save() throws IOException {
         Map<String, Start> now = Map.copyOf(known);
@@ -117,8 +107,7 @@ final class Roster {
         Start latest = now.get(self);
         if (latest != null && !latest.equals(ofFolder) && latest.incarnation() != incarnation) {
             // The replica has run on another folder since this one.
-            sealed = false;
-            Seal.remove(data);
+            seal.remove();
         }
         Starts.write(data, now);
         saved = now;

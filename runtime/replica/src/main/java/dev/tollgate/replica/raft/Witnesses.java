@@ -33,6 +33,15 @@ final class Witnesses {
         hearing = reached.compareTo(hearing) > 0 ? reached : hearing;
     }
 
+    /** Goes on from what was heard before this replica set its records aside. */
+    void takeOver(Witnesses before) {
+        advance(before.hearing);
+        Sighting sighting = before.open;
+        if (sighting != null) {
+            consider(sighting);
+        }
+    }
+
     Hearing hearing() {
         return hearing;
     }
@@ -108,7 +117,11 @@ final class Witnesses {
     }
 
     private boolean givenUp(Position seen) {
-        return seen.term() / TERMS_PER_BLOCK < log.term() / TERMS_PER_BLOCK;
+        return overriddenBetween(seen.term(), log.term());
+    }
+
+    static boolean overriddenBetween(long term, long laterTerm) {
+        return term / TERMS_PER_BLOCK < laterTerm / TERMS_PER_BLOCK;
     }
 
     /** The log still counts for terms from before the replica kept {@link Terms}. */

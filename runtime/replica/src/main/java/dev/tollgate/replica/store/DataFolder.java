@@ -58,7 +58,6 @@ public record DataFolder(Path root, Identity identity) {
                 throw new IOException(root + " is in use by another replica. Stop that one first.");
             }
             checkOrLabel();
-            Seal.begin(this);
             Files.deleteIfExists(overrideFile());
             Starts.dropIfOutdated(this);
             Folders.delete(scratch());
@@ -91,6 +90,10 @@ public record DataFolder(Path root, Identity identity) {
 
     Path sealFile() {
         return root.resolve("seal");
+    }
+
+    Path sealPin(int which) {
+        return root.resolve("seal-" + which);
     }
 
     Path startsFile() {
@@ -186,6 +189,18 @@ public record DataFolder(Path root, Identity identity) {
                     "The founding ticket cannot be deleted, so it could be used twice: " + fault
                             + ". Let the replica write to that folder. If the cell has run before, delete the ticket.");
         }
+    }
+
+    /** Moves the log and the checkpoints to a new folder, which it returns. No Ratis may have them open. */
+    public Path setRecordsAside() throws IOException {
+        remove(founderMark());
+        remove(originFile());
+        Path aside = Files.createTempDirectory(root, "unproven-");
+        Files.move(raft(), aside.resolve(raft().getFileName()));
+        Folders.sync(aside);
+        Folders.delete(incoming());
+        Folders.sync(root);
+        return aside;
     }
 
     /** Deletes a file, in a way that survives a power loss. */

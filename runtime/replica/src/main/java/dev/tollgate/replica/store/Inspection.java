@@ -17,17 +17,21 @@ public final class Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
 
     private final DataFolder data;
+    private final Seal seal;
     private @Nullable Path aside;
 
-    private Inspection(DataFolder data) {
+    private Inspection(DataFolder data, Seal seal) {
+        this.seal = seal;
         this.data = data;
     }
 
     /** Returns the folder of what was set aside, or null if all was sound. */
-    public static @Nullable Path of(DataFolder data) throws IOException {
+    public static @Nullable Path of(DataFolder data, Seal seal) throws IOException {
         EventTables.loadLibrary(data.scratch());
-        Inspection inspection = new Inspection(data);
-        inspection.checkLog(inspection.soundCheckpoint().index());
+        Inspection inspection = new Inspection(data, seal);
+        long checkpointIndex = inspection.soundCheckpoint().index();
+        inspection.checkLog(checkpointIndex);
+        inspection.checkEnd(checkpointIndex);
         if (Files.exists(data.log())) {
             // Ratis counts all that it finds as synced, though a killed process may have left it in the page cache.
             Folders.syncAll(data.log());
@@ -73,6 +77,25 @@ public final class Inspection {
         }
     }
 
+    /** Ratis ends the log at a bad record, as is right for a torn write. Only the seal knows what had been synced. */
+    private void checkEnd(long checkpointIndex) throws IOException {
+        List<Segment> segments = Segment.in(data.log());
+        Segment last = segments.isEmpty() ? null : segments.get(segments.size() - 1);
+        Segment.Tail tail = last != null && last.isOpen()
+                ? last.tail()
+                : new Segment.Tail(last == null ? checkpointIndex : last.last(), false);
+        long end = Math.max(checkpointIndex, tail.lastIndex());
+        if (end < seal.syncedIndex()) {
+            Path folder = unseal("The log ends at entry " + end + ", and had been synced up to " + seal.syncedIndex());
+            if (last != null && last.isOpen()) {
+                Files.copy(last.file(), folder.resolve(last.file().getFileName()));
+            }
+            seal.noteSynced(end);
+        } else if (tail.torn()) {
+            seal.foundTornTail();
+        }
+    }
+
     private static @Nullable String damageOf(Segment segment) throws IOException {
         try {
             segment.verify();
@@ -87,13 +110,19 @@ public final class Inspection {
     }
 
     private void setAside(List<Path> paths, String why) throws IOException {
-        Seal.remove(data);
+        Path folder = unseal(why);
+        for (Path path : paths) {
+            Files.move(path, folder.resolve(path.getFileName()));
+        }
+    }
+
+    /** Returns the folder for what is damaged. */
+    private Path unseal(String why) throws IOException {
+        seal.remove();
         data.remove(data.founderMark());
         Path folder = aside != null ? aside : Files.createTempDirectory(data.root(), "damaged-");
         aside = folder;
         LOG.error("{}. It is set aside in {}, and this replica catches up from the others.", why, folder);
-        for (Path path : paths) {
-            Files.move(path, folder.resolve(path.getFileName()));
-        }
+        return folder;
     }
 }

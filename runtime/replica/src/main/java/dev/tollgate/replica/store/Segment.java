@@ -2,15 +2,22 @@ package dev.tollgate.replica.store;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.SizeInBytes;
 
 /**
@@ -20,6 +27,7 @@ import org.apache.ratis.util.SizeInBytes;
  */
 public record Segment(Path file, long first, long last) {
     private static final long OPEN = Long.MAX_VALUE;
+    private static final int CHECKSUM_BYTES = 4;
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
 
     /** In the order of the log. */
@@ -42,13 +50,38 @@ public record Segment(Path file, long first, long last) {
 
     /** Reads all of a closed one. The end of an open one may be torn by a write under way, so it passes. */
     public void verify() throws IOException {
-        long entries = isOpen() ? 0 : read();
+        long entries = isOpen() ? 0 : read(entry -> {});
         if (!isOpen() && entries != last - first + 1) {
             throw new DamagedFileException(file, "it has only " + entries + " records");
         }
     }
 
-    private long read() throws IOException {
+    /** What Ratis will keep of an open segment, and whether anything but padding follows that. */
+    record Tail(long lastIndex, boolean torn) {}
+
+    /** Nothing may be writing it. */
+    Tail tail() throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length == 0) {
+            // Ratis would delete it as it read its name.
+            return new Tail(first - 1, false);
+        }
+        AtomicLong last = new AtomicLong(first - 1);
+        AtomicLong used = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
+        try {
+            read(entry -> {
+                last.set(entry.getIndex());
+                used.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + CHECKSUM_BYTES);
+            });
+        } catch (DamagedFileException badRecord) {
+            return new Tail(last.get(), true);
+        }
+        // Ratis passes over a record whose length reaches beyond the file.
+        return new Tail(
+                last.get(), IntStream.range(used.intValue(), bytes.length).anyMatch(at -> bytes[at] != 0));
+    }
+
+    private long read(Consumer<LogEntryProto> reader) throws IOException {
         try {
             return LogSegment.readSegmentFile(
                     file.toFile(),
@@ -56,7 +89,7 @@ public record Segment(Path file, long first, long last) {
                     SizeInBytes.valueOf(file.toFile().length()),
                     CorruptionPolicy.EXCEPTION,
                     null,
-                    entry -> {});
+                    reader);
         } catch (FileNotFoundException cannotOpen) {
             throw cannotOpen;
         } catch (IOException | RuntimeException fault) {

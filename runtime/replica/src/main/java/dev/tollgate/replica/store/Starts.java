@@ -33,7 +33,7 @@ public record Starts(Map<String, Start> byReplica) {
 
     /** After a downgrade the file would name processes that are long gone, and so bar those that run. */
     static void dropIfOutdated(DataFolder data) throws IOException {
-        if (Files.exists(data.scratch()) && !Files.exists(data.startsKeptMark())) {
+        if (!Folders.list(data.scratch()).isEmpty() && !Files.exists(data.startsKeptMark())) {
             data.remove(data.startsFile());
         }
     }

@@ -15,6 +15,9 @@ public record Terms(List<Span> spans, long origin) {
     /** That of a term in which only Raft's own entries are known. */
     public static final long NO_STAMP = 0;
 
+    /** Replicas tell each other of no more. An older backup is not known for the cell's own. */
+    private static final int MOST_TOLD = 64;
+
     public static final Terms NONE = new Terms(List.of(), NO_STAMP);
 
     public record Span(long term, long firstIndex, long stamp) {}
@@ -47,10 +50,30 @@ public record Terms(List<Span> spans, long origin) {
         return NO_STAMP;
     }
 
+    public Terms latest() {
+        return spans.size() <= MOST_TOLD
+                ? this
+                : new Terms(spans.subList(spans.size() - MOST_TOLD, spans.size()), origin);
+    }
+
+    /** Whether the same process led the last of these terms there. All up to it is then of one history. */
+    public boolean endIn(Terms other) {
+        Span last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
+        return last != null && last.stamp != NO_STAMP && last.stamp == other.stampOf(last.term);
+    }
+
+    /** Whether two processes have led one term, which never happens in one history. */
+    public boolean conflictWith(Terms other) {
+        return spans.stream().anyMatch(span -> differ(span.stamp, other.stampOf(span.term)));
+    }
+
+    private static boolean differ(long stamp, long other) {
+        return stamp != NO_STAMP && other != NO_STAMP && stamp != other;
+    }
+
     /** Whether another process led that term here, or another term has that index. */
     public boolean contradict(Position entry, long stamp) {
-        long own = stampOf(entry.term());
-        if (stamp != NO_STAMP && own != NO_STAMP && stamp != own) {
+        if (differ(stamp, stampOf(entry.term()))) {
             return true;
         }
         for (int at = spans.size() - 1; at >= 0; at--) {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -55,7 +56,8 @@ class AppendGateTest {
     Path folder;
 
     private final Semaphore syncs = new Semaphore(0);
-    private final LocalLog log = new LocalLog();
+    private final AtomicLong sealed = new AtomicLong();
+    private final LocalLog log = new LocalLog(sealed::set);
     private final AppendGate gate = new AppendGate(log);
     private ServerSocket silentPeers;
     private RaftServer server;
@@ -96,6 +98,18 @@ class AppendGateTest {
         syncs.release(MANY);
         silentPeers.close();
         server.close();
+    }
+
+    @Test
+    void theSealCoversWhatIsAcknowledgedAndNothingThatIsBeingReplaced() throws Exception {
+        assertThat(sealed).hasValue(5);
+
+        Future<AppendEntriesReplyProto> replacing = append(2, 1, 3, 3);
+        assertThat(sealed).hasValue(2);
+
+        syncs.release(MANY);
+        assertThat(replacing.get().getMatchIndex()).isEqualTo(3);
+        assertThat(sealed).hasValue(3);
     }
 
     @Test

@@ -244,7 +244,7 @@ class RatisInternalsTest {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         server.start();
-        log = new LocalLog();
+        log = new LocalLog(index -> {});
         log.attach(server.getDivision(GROUP));
     }
 

@@ -80,12 +80,15 @@ class DataFolderTest {
         Starts.write(data, starts);
         Folders.delete(data.scratch());
         data.claim().close();
+        Folders.delete(data.scratch());
+        Files.createDirectory(data.scratch());
+        data.claim().close();
         data.claim().close();
         assertThat(Starts.read(data)).isEqualTo(starts);
 
         // As any release does when it starts.
         Folders.delete(data.scratch());
-        Files.createDirectory(data.scratch());
+        Files.createDirectories(data.scratch().resolve("history"));
 
         data.claim().close();
         assertThat(Starts.read(data)).isEmpty();

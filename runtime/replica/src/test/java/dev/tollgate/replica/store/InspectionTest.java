@@ -8,17 +8,16 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.Samples;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +28,7 @@ class InspectionTest {
     private static final Snapshot FOUNDING = Snapshot.founding(Samples.charter(3), 0);
 
     private DataFolder data;
+    private Seal seal;
     private Checkpoints checkpoints;
 
     @BeforeEach
@@ -36,8 +36,14 @@ class InspectionTest {
         data = new DataFolder(root, Identity.of(Samples.charter(3), "eu"));
         data.claim().close();
         Files.createDirectories(data.log());
-        Seal.affix(data);
+        seal = Seal.open(data);
+        seal.affix();
         checkpoints = new Checkpoints(data);
+    }
+
+    @AfterEach
+    void closeSeal() throws IOException {
+        seal.close();
     }
 
     /** Each segment holds ten entries and is named by its first. A star marks one that is damaged. */
@@ -64,9 +70,9 @@ class InspectionTest {
             writeSegment(Long.parseLong(segment.replace("*", "")), segment.endsWith("*"));
         }
 
-        assertThat(Inspection.of(data) == null).isEqualTo(sound);
+        assertThat(Inspection.of(data, seal) == null).isEqualTo(sound);
 
-        assertThat(Seal.holds(data)).isEqualTo(sound);
+        assertThat(seal.holds()).isEqualTo(sound);
         assertThat(Segment.in(data.log()).stream().map(segment -> String.valueOf(segment.first())))
                 .containsExactly(after.isEmpty() ? new String[0] : after.split(" +", -1));
     }
@@ -77,10 +83,10 @@ class InspectionTest {
         Checkpoint later = save(earlier, 6, 9, 20);
         Files.write(tableList(later), new byte[1]);
 
-        assertThat(Inspection.of(data).resolve("1_20")).isDirectory();
+        assertThat(Inspection.of(data, seal).resolve("1_20")).isDirectory();
 
         assertThat(checkpoints.latest().position()).isEqualTo(earlier.position());
-        assertThat(Seal.holds(data)).isFalse();
+        assertThat(seal.holds()).isFalse();
     }
 
     /** As in a checkpoint that has no checksums, or that was signed with the damage. */
@@ -114,30 +120,59 @@ class InspectionTest {
     }
 
     @Test
-    @KnownBug("NEW36")
     void anOlderLogThatIsPutBackInPlaceBreaksTheSeal() throws IOException {
         writeSegment(0, false);
-        Path older = Files.move(data.log().resolve("log_0-9"), data.root().resolve("older"));
-        writeSegment(0, false);
-        writeSegment(10, false);
-        Seal.affix(data);
+        seal.noteSynced(19);
 
-        Files.delete(data.log().resolve("log_10-19"));
-        Files.move(older, data.log().resolve("log_0-9"), StandardCopyOption.REPLACE_EXISTING);
-        Inspection.of(data);
+        Inspection.of(data, seal);
 
-        assertThat(Seal.holds(data)).isFalse();
+        assertThat(seal.holds()).isFalse();
     }
 
+    /** The last record's bytes too, and those of its length, which Ratis may pass over in silence. */
     @Test
-    @KnownBug("NEW37")
-    void damageBeforeWholeRecordsOfTheOpenSegmentBreaksTheSeal() throws IOException {
-        writeSegment(0, true);
-        Files.move(data.log().resolve("log_0-9"), data.log().resolve("log_inprogress_0"));
+    void aFlippedBitAnywhereInTheOpenSegmentBreaksTheSeal() throws IOException {
+        Path open = openSegment();
+        byte[] whole = Files.readAllBytes(open);
+        for (int at = 0; at < whole.length; at += 4) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= (byte) (1 << (at % 8));
+            Files.write(open, damaged);
+            seal.noteSynced(9);
+            seal.affix();
 
-        Inspection.of(data);
+            Path aside = Inspection.of(data, seal);
 
-        assertThat(Seal.holds(data)).isFalse();
+            assertThat(seal.holds()).as("byte %d", at).isFalse();
+            assertThat(aside.resolve(open.getFileName())).hasBinaryContent(damaged);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, false", "0, true, false", "2, false, false", "2, true, true"})
+    void aTornWriteKeepsTheSealThoughInDoubtAfterAPowerLoss(int bytesCut, boolean powerLost, boolean inDoubt)
+            throws IOException {
+        Path open = openSegment();
+        byte[] whole = Files.readAllBytes(open);
+        Files.write(open, Arrays.copyOf(whole, whole.length - bytesCut));
+        seal.noteSynced(8);
+        seal.close();
+        SealText text = SealText.parse(Files.readAllBytes(data.sealFile()));
+        long boot = powerLost ? text.boot() + 1 : text.boot();
+        Files.write(
+                data.sealFile(),
+                new SealText(text.state(), text.pin(), text.pinned(), text.folders(), boot, 8).bytes());
+        seal = Seal.open(data);
+
+        assertThat(Inspection.of(data, seal)).isNull();
+
+        assertThat(seal.holds()).isTrue();
+        assertThat(seal.isTorn()).isEqualTo(inDoubt);
+    }
+
+    private Path openSegment() throws IOException {
+        writeSegment(0, false);
+        return Files.move(data.log().resolve("log_0-9"), data.log().resolve("log_inprogress_0"));
     }
 
     private DiskHistory open(Checkpoint from) throws IOException {

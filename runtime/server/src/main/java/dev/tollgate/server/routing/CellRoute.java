@@ -36,7 +36,7 @@ final class CellRoute {
         Connection<Envelope> bulkConnectionTo(String name);
 
         /** This node's question to them. */
-        Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen);
+        Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen, boolean recalled);
 
         /** False if the envelope was dropped. */
         boolean send(String name, Envelope envelope);
@@ -59,6 +59,8 @@ final class CellRoute {
     private final AtomicLong lastCall = new AtomicLong();
 
     private final AtomicReference<Envelope.@Nullable Commit> seen = new AtomicReference<>();
+    private final Envelope.@Nullable Commit recalled;
+    private final Sightings sightings;
     private final BulkyMessages unsent;
     private volatile Envelope.@Nullable InForce inForce;
     private volatile boolean heardSinceAsking;
@@ -70,7 +72,16 @@ final class CellRoute {
     private long inTouchUntilMs =
             Monotonic.millis() + ThreadLocalRandom.current().nextLong(KEEP_IN_TOUCH_MS);
 
-    CellRoute(int cell, String cellName, @Nullable String likelyLeader, Replicas replicas, BulkyMessages unsent) {
+    CellRoute(
+            int cell,
+            String cellName,
+            @Nullable String likelyLeader,
+            Replicas replicas,
+            BulkyMessages unsent,
+            Sightings sightings) {
+        this.sightings = sightings;
+        recalled = sightings.of(cell, cellName);
+        seen.set(recalled);
         this.unsent = unsent;
         this.cell = cell;
         this.cellName = cellName;
@@ -227,12 +238,14 @@ final class CellRoute {
 
     /** This node's question to the replicas, with what it has seen of their log. */
     Envelope.WhoLeads question() {
-        return replicas.whoLeads(seen.get());
+        Envelope.Commit furthest = seen.get();
+        return replicas.whoLeads(furthest, furthest != null && furthest.equals(recalled));
     }
 
     private void witness(Envelope.@Nullable Commit committed) {
         if (committed != null && committed.follows(seen.get())) {
             seen.updateAndGet(before -> committed.follows(before) ? committed : before);
+            sightings.note(cellName, committed);
         }
     }
 

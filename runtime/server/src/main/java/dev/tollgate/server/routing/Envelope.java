@@ -65,6 +65,7 @@ public sealed interface Envelope {
      * @param seen the furthest that the sender has seen the cell commit
      * @param startingIn from a replica that has just started, to any node: its cell, about which it wants to be asked
      * @param heapBytes the most heap that the sender may use, or 0 from an earlier release
+     * @param recalled it saw that before it last started, so its own disk may have gone back in time since
      */
     @JsonTypeName("WhoLeads")
     record WhoLeads(
@@ -72,7 +73,8 @@ public sealed interface Envelope {
             int featureLevel,
             @Nullable Commit seen,
             @Nullable Integer startingIn,
-            long heapBytes)
+            long heapBytes,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean recalled)
             implements Envelope {}
 
     /** A hint, firsthand if it comes from the leader itself. A replica also gives it when it is taken for the leader. */

@@ -35,6 +35,7 @@ public final class Switchboard implements Agent.Network {
     private final EventLoops loops;
     private final NodeConfig config;
     private final Mesh<Envelope> mesh;
+    private final Sightings sightings;
     private final List<CellRoute> routes = new CopyOnWriteArrayList<>();
 
     private final BulkyMessages unsent = new BulkyMessages(Math.max(64 << 20, HEAP_BYTES / 8));
@@ -48,8 +49,9 @@ public final class Switchboard implements Agent.Network {
     private volatile @Nullable ReplicaHandler desk;
     private volatile Consumer<Message> agent = message -> {};
 
-    public Switchboard(EventLoops loops, NodeConfig config, @Nullable Tls tls) {
+    public Switchboard(EventLoops loops, NodeConfig config, @Nullable Tls tls, Sightings sightings) {
         this.loops = loops;
+        this.sightings = sightings;
         this.config = config;
         peers = new Peers(config);
         mesh = new Mesh<>(loops, tls, Envelope.class, (envelope, from) -> receive(envelope, from::send));
@@ -73,7 +75,7 @@ public final class Switchboard implements Agent.Network {
     }
 
     private CellRoute route(int index, Cell cell) {
-        return new CellRoute(index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()), unsent);
+        return new CellRoute(index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()), unsent, sightings);
     }
 
     Envelope.@Nullable InForce inForceAt(int cell) {
@@ -118,7 +120,7 @@ public final class Switchboard implements Agent.Network {
 
     public void serveAsReplica(int cell, LocalReplica replica) {
         desk = new ReplicaHandler(config.name(), cell, replica);
-        Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell, HEAP_BYTES);
+        Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell, HEAP_BYTES, false);
         witnessCall.start(
                 loops.vertx(),
                 peers.serving().stream()
@@ -218,7 +220,7 @@ public final class Switchboard implements Agent.Network {
         } else if (replica != null) {
             replica.receive(envelope, back);
             if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
-                witnessCall.heard(question.node(), question.seen() != null);
+                witnessCall.heard(question.node(), WitnessCall.Memory.of(question));
                 if (sharesCellWith(question.node())) {
                     replica.heapReported(question.node(), question.heapBytes());
                 }
@@ -289,8 +291,8 @@ public final class Switchboard implements Agent.Network {
         }
 
         @Override
-        public Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen) {
-            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, seen, null, HEAP_BYTES);
+        public Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen, boolean recalled) {
+            return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, seen, null, HEAP_BYTES, recalled);
         }
 
         @Override

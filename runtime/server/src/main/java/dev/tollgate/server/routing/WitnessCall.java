@@ -5,7 +5,7 @@ import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig.Peer;
 import io.vertx.core.Vertx;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,8 +21,18 @@ final class WitnessCall {
     private static final long LOOK_MS = 50;
     private static final int LOOKS_PER_CALL = 10;
 
-    private final Set<String> heard = ConcurrentHashMap.newKeySet();
-    private volatile boolean oneRemembers;
+    /** Whether a node has seen the cell commit anything: never, before the node last started, or since. */
+    enum Memory {
+        NONE,
+        STORED,
+        LIVE;
+
+        static Memory of(Envelope.WhoLeads answer) {
+            return answer.seen() == null ? NONE : answer.recalled() ? STORED : LIVE;
+        }
+    }
+
+    private final Map<String, Memory> heard = new ConcurrentHashMap<>();
     private int looks;
 
     void start(Vertx vertx, List<Peer> nodes, List<String> ownSites, Consumer<String> call, Consumer<Hearing> tell) {
@@ -39,17 +49,14 @@ final class WitnessCall {
         }));
     }
 
-    /** {@code remembers} is whether the node has seen the cell commit anything since the node itself started. */
-    void heard(String node, boolean remembers) {
-        if (remembers) {
-            oneRemembers = true;
-        }
-        heard.add(node);
+    void heard(String node, Memory memory) {
+        heard.put(node, memory);
     }
 
     /**
-     * If half of the cell's sites answer and remember nothing, they have restarted with the cell, as after a power
-     * failure. Waiting for the rest would then let any dead machine keep the cell down.
+     * Waiting for every node would let any dead machine keep the cell down after a power failure. So a silent one is given
+     * up once another has run throughout, or half of the cell's sites have told what they had stored. If none of its own
+     * sites' nodes is silent, there is nobody left who is likely to know more.
      */
     Hearing hearing(List<Peer> nodes, List<String> ownSites, boolean timeIsUp) {
         if (nodes.stream().allMatch(this::isHeard)) {
@@ -58,9 +65,10 @@ final class WitnessCall {
         if (!timeIsUp) {
             return Hearing.NOT_YET;
         }
-        long answering = countSites(nodes.stream().filter(this::isHeard), ownSites);
-        boolean half = 2 * answering >= countSites(nodes.stream(), ownSites);
-        return oneRemembers || half ? Hearing.ENOUGH : Hearing.ASKED;
+        long recalling = countSites(nodes.stream().filter(node -> heard.get(node.name()) == Memory.STORED), ownSites);
+        boolean half = 2 * recalling >= countSites(nodes.stream(), ownSites);
+        boolean allOwn = countSites(nodes.stream().filter(node -> !isHeard(node)), ownSites) == 0;
+        return heard.containsValue(Memory.LIVE) || half || allOwn ? Hearing.ENOUGH : Hearing.ASKED;
     }
 
     private static long countSites(Stream<Peer> nodes, List<String> among) {
@@ -68,6 +76,6 @@ final class WitnessCall {
     }
 
     private boolean isHeard(Peer node) {
-        return heard.contains(node.name());
+        return heard.containsKey(node.name());
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.server.routing.WitnessCall.Memory;
 import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
@@ -24,14 +25,14 @@ class WitnessCallTest {
         assertThat(hearing(false)).isEqualTo(Hearing.NOT_YET);
         assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
 
-        call.heard("a", false);
+        call.heard("a", Memory.NONE);
 
         assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
     }
 
     @Test
     void oneThatRemembersIsEnoughOnceTheOthersHaveHadTheirTime() {
-        call.heard("far", true);
+        call.heard("far", Memory.LIVE);
 
         assertThat(hearing(false)).isEqualTo(Hearing.NOT_YET);
         assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
@@ -39,15 +40,40 @@ class WitnessCallTest {
 
     @Test
     void ifAllAnswerNothingIsAwaited() {
-        NODES.forEach(node -> call.heard(node.name(), false));
+        NODES.forEach(node -> call.heard(node.name(), Memory.NONE));
 
         assertThat(hearing(false)).isEqualTo(Hearing.ENOUGH);
     }
 
     @Test
-    @KnownBug("J1")
     void aSilentNodeIsAwaitedWhileItIsTheOnlyOneThatMayRemember() {
-        Stream.of("a", "b", "far").forEach(node -> call.heard(node, false));
+        Stream.of("a", "b", "far").forEach(node -> call.heard(node, Memory.NONE));
+
+        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+    }
+
+    @Test
+    void afterAPowerFailureADeadMachineIsNotAwaitedOnceHalfOfTheSitesHaveToldWhatTheyStored() {
+        call.heard("a", Memory.STORED);
+        call.heard("far", Memory.STORED);
+        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+
+        call.heard("b", Memory.STORED);
+        assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
+    }
+
+    @Test
+    void norIsAnotherCellsNode() {
+        Stream.of("a", "b", "c").forEach(node -> call.heard(node, Memory.NONE));
+
+        assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
+    }
+
+    /** The machines that answer were rolled back whole. They say just what they would after a power failure. */
+    @Test
+    @KnownBug("J1")
+    void aSilentNodeIsAwaitedThoughTheOthersHaveStoredSomething() {
+        Stream.of("a", "b", "far").forEach(node -> call.heard(node, Memory.STORED));
 
         assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
     }

@@ -35,8 +35,9 @@ final class Disks {
         cluster.pause(replica.name());
         try {
             copy(Path.of(replica.dataDir()), backup(replica));
-            // A seal would expose a copy of the files, though not a snapshot. A folder with none is sealed as it is
-            // found.
+            // A seal would expose a copy of the files, though not a snapshot. An earlier release's folder, which
+            // lacks these, is sealed as it is found.
+            Files.deleteIfExists(backup(replica).resolve("founding.json"));
             Files.deleteIfExists(backup(replica).resolve("seal"));
         } finally {
             cluster.resume(replica.name());

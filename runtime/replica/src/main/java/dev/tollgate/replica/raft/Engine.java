@@ -1,0 +1,176 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.replica.refill.CheckpointService;
+import dev.tollgate.replica.refill.Refill;
+import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Folders;
+import dev.tollgate.replica.store.Founding;
+import dev.tollgate.replica.store.Inspection;
+import dev.tollgate.replica.store.Scrub;
+import dev.tollgate.replica.store.Seal;
+import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Tls;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis and all that works beside it, on one opening of the folder. */
+final class Engine implements Closeable {
+    private static final long SCRUB_PAUSE_MS = 5000;
+
+    /** A copy that is younger may still hold, if it is written back over the very same files. */
+    private static final long SEAL_RENEWAL_MS = 1000;
+
+    /** Each has a thread, since a hung disk holds up some. */
+    private static final int CHORES = 6;
+
+    /** What stays the same from one opening to the next. */
+    record Setting(
+            String listen,
+            DataFolder data,
+            Snapshot founding,
+            RaftTuning tuning,
+            @Nullable Tls tls,
+            ReplicaAddresses addresses,
+            Consensus.Listener listener) {}
+
+    /** Work that is done again and again, and may wait for another replica. */
+    private interface Chore {
+        /** Returns the milliseconds until the next step. */
+        long step() throws IOException;
+    }
+
+    final LocalLog log;
+    final Participant participant;
+    final LedgerMachine machine;
+    final CheckpointKeeper keeper;
+
+    private final Consensus.Listener listener;
+    private final Seal seal;
+    private final ScheduledExecutorService watcher =
+            Executors.newScheduledThreadPool(CHORES, Threads.named("raft-watcher"));
+    private final LogKeeper logKeeper;
+    private final RaftServer server;
+    private @Nullable Path setAside;
+    private volatile boolean closed;
+
+    Engine(Setting setting, Members members, Seal seal) throws IOException {
+        DataFolder data = setting.data;
+        RaftTuning tuning = setting.tuning;
+        ReplicaAddresses addresses = setting.addresses;
+        Tls tls = setting.tls;
+        this.seal = seal;
+        listener = setting.listener;
+        Founding checked = new Founding(data, setting.founding.charter());
+        setAside = Inspection.of(data, seal);
+        log = new LocalLog(seal::noteSynced);
+        Checkpoints checkpoints = new Checkpoints(data);
+        RaftProperties properties = RatisSettings.of(data, setting.listen, tuning);
+        Parameters parameters = new Parameters();
+        if (tls != null) {
+            RatisSettings.secure(parameters, tls);
+        }
+        machine = new LedgerMachine(data, setting.founding, tuning, checkpoints, log, listener);
+        participant = new Participant(log, members, data, seal, checked, machine::terms, tuning, listener);
+        Refill refill = new Refill(
+                data,
+                checkpoints,
+                () -> participant.members().others(),
+                name -> RatisSettings.dial(addresses.target(name), tls));
+        Scrub scrub = new Scrub(data, checkpoints, SCRUB_PAUSE_MS);
+        keeper = new CheckpointKeeper(refill, scrub, machine, log, listener::failed);
+        logKeeper = new LogKeeper(scrub, machine, log);
+        RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper), properties, parameters);
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters,
+                (services, types) -> services.addService(new CheckpointService(data, checkpoints))
+                        .addTransportFilter(participant.connectionWatch()));
+        RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(members.self()))
+                .setGroup(RaftGroup.valueOf(group, members.peers()))
+                .setStateMachine(machine)
+                .setProperties(properties)
+                .setParameters(parameters)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        log.attach(server.getDivision(group));
+    }
+
+    /** {@code onStranger} is run, on a thread of its own, if its records must be set aside. */
+    void start(Runnable onStranger) throws IOException {
+        server.start();
+        keeper.start();
+        CheckQuorum checkQuorum = new CheckQuorum(log);
+        watcher.execute(() -> repeat(() -> maintain(onStranger)));
+        watcher.execute(() -> repeat(participant::watchLeader));
+        watcher.execute(() -> repeat(checkQuorum::step));
+        watcher.execute(() -> repeat(() -> participant.watchFitness(isDamaged())));
+        watcher.execute(() -> repeat(this::tendFiles));
+        watcher.execute(() -> repeat(this::renewSeal));
+    }
+
+    private long maintain(Runnable onStranger) throws IOException {
+        long pauseMs = participant.maintain();
+        if (!participant.isStranger()) {
+            return pauseMs;
+        }
+        Threads.named("raft-reopen").newThread(onStranger).start();
+        return Long.MAX_VALUE;
+    }
+
+    private long renewSeal() throws IOException {
+        seal.renew();
+        return SEAL_RENEWAL_MS;
+    }
+
+    private long tendFiles() throws IOException {
+        if (setAside != null && participant.hasRecoveredAll()) {
+            Folders.delete(setAside);
+            setAside = null;
+        }
+        return logKeeper.step();
+    }
+
+    private void repeat(Chore chore) {
+        try {
+            Future<?> unused = watcher.schedule(() -> repeat(chore), chore.step(), TimeUnit.MILLISECONDS);
+        } catch (IOException | RuntimeException fault) {
+            if (!closed) {
+                listener.failed(fault);
+            }
+        }
+    }
+
+    boolean isDamaged() {
+        return keeper.isDamaged() || logKeeper.isDamaged();
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        watcher.shutdownNow();
+        participant.close();
+        keeper.close();
+        try {
+            server.close();
+        } finally {
+            machine.close();
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tollgate.server.routing;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Threads;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the furthest that this node has seen each cell commit, so that it is still a witness after a restart. The node
+ * never waits for that file, and goes on without it.
+ */
+public final class Sightings implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Sightings.class);
+    private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long SYNC_EVERY_MS = 1000;
+
+    private final Path file;
+    private final String cluster;
+
+    /** By the cell's Raft group, which differs in a cluster of another topology. Their cell numbers are not stored. */
+    private final Map<String, Envelope.Commit> furthest = new ConcurrentSkipListMap<>();
+
+    private final Map<String, String> groups = new ConcurrentSkipListMap<>();
+    private final ScheduledThreadPoolExecutor writer =
+            new ScheduledThreadPoolExecutor(1, Threads.named("sightings"), new ThreadPoolExecutor.DiscardPolicy());
+    private final AtomicBoolean due = new AtomicBoolean();
+    private volatile long writtenNanos = System.nanoTime();
+    private boolean unsynced;
+    private boolean warned;
+
+    public Sightings(Path file, ClusterConfig founding) {
+        this.file = file;
+        cluster = Identity.of(founding, "").cluster();
+        try {
+            if (Files.exists(file)) {
+                Files.readAllLines(file, ISO_8859_1).forEach(this::recall);
+            }
+        } catch (IOException fault) {
+            warn(fault);
+        }
+        Future<?> unused =
+                writer.scheduleWithFixedDelay(this::sync, SYNC_EVERY_MS, SYNC_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The file is written in place, so a power loss may tear a line. */
+    private void recall(String line) {
+        String[] words = line.split(" ", -1);
+        if (words.length == 5 && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))) {
+            furthest.put(words[0], new Envelope.Commit(0, number(words[1]), number(words[2]), number(words[3])));
+        }
+    }
+
+    Envelope.@Nullable Commit of(int cell, String name) {
+        Envelope.Commit seen = furthest.get(group(name));
+        return seen == null ? null : new Envelope.Commit(cell, seen.term(), seen.index(), seen.stamp());
+    }
+
+    void note(String cell, Envelope.Commit seen) {
+        furthest.merge(group(cell), seen, (before, now) -> now.follows(before) ? now : before);
+        if (!due.getAndSet(true)) {
+            long pauseNanos = writtenNanos + LEAST_PAUSE_NANOS - System.nanoTime();
+            Future<?> unused = writer.schedule(this::write, pauseNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private String group(String cell) {
+        return groups.computeIfAbsent(
+                cell,
+                name -> new Identity(Identity.FORMAT, cluster, name).group().toString());
+    }
+
+    private synchronized void write() {
+        writtenNanos = System.nanoTime();
+        if (!due.getAndSet(false)) {
+            return;
+        }
+        StringBuilder text = new StringBuilder();
+        furthest.forEach((group, seen) -> text.append(
+                        checked(String.join(" ", group, hex(seen.term()), hex(seen.index()), hex(seen.stamp()))))
+                .append('\n'));
+        try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+            out.write(text.toString().getBytes(ISO_8859_1));
+            unsynced = true;
+        } catch (IOException fault) {
+            warn(fault);
+        }
+    }
+
+    private synchronized void sync() {
+        if (unsynced) {
+            unsynced = false;
+            try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "r")) {
+                out.getFD().sync();
+            } catch (IOException fault) {
+                warn(fault);
+            }
+        }
+    }
+
+    private void warn(IOException fault) {
+        if (!warned) {
+            warned = true;
+            LOG.warn(
+                    "{}. After a restart, this node cannot tell a cell that its disks have gone back in time.",
+                    fault.toString());
+        }
+    }
+
+    private static String checked(String text) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(text.getBytes(ISO_8859_1));
+        return text + " " + hex(checksum.getValue());
+    }
+
+    private static String hex(long number) {
+        return HexFormat.of().toHexDigits(number);
+    }
+
+    private static long number(String hex) {
+        return HexFormat.fromHexDigitsToLong(hex);
+    }
+
+    @Override
+    public void close() {
+        writer.shutdownNow();
+        write();
+        sync();
+    }
+}
