@@ -34,6 +34,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -207,6 +208,11 @@ public final class Replica implements AutoCloseable {
     /** Takes note that a node has seen that entry committed. A replica that lacks it does not lead. */
     public void witnessed(String node, Position entry, long stamp) {
         consensus.witnessed(node, entry, stamp);
+    }
+
+    /** The sites that are retired or another cell's, as far as this replica knows. */
+    public Set<String> otherSites() {
+        return consensus.otherSites();
     }
 
     /** Tells the replica how far the other nodes have had their say. Until then a cell that has no leader elects none. */

@@ -24,6 +24,7 @@ import dev.tollgate.transport.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,11 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public void witnessed(String node, Position entry, long stamp) {
         replica.witnessed(node, entry, stamp);
+    }
+
+    @Override
+    public Set<String> otherSites() {
+        return replica.otherSites();
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -212,6 +213,11 @@ public final class Consensus implements AutoCloseable {
     /** Takes note that a node has seen that entry of this cell's log committed. */
     public void witnessed(String node, Position entry, long stamp) {
         engine.participant.witnesses.heard(node, entry, stamp);
+    }
+
+    /** The sites that are retired or another cell's, as far as this replica knows. */
+    public Set<String> otherSites() {
+        return engine.machine.otherSites();
     }
 
     public synchronized void witnessesHeard(Hearing hearing) {

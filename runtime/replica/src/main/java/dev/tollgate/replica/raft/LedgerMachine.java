@@ -5,6 +5,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.store.Checkpoint;
@@ -12,6 +13,7 @@ import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
 import dev.tollgate.replica.store.LogFolderSync;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Terms;
 import dev.tollgate.replica.store.Voters;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -49,6 +52,7 @@ final class LedgerMachine extends BaseStateMachine {
     private final LocalLog log;
     private final Consensus.Listener listener;
     private final LogFolderSync logFolder;
+    private final OtherSites otherSites;
     private volatile State state;
     private volatile boolean paused;
     private volatile long holdLogUntilNanos = System.nanoTime();
@@ -81,6 +85,7 @@ final class LedgerMachine extends BaseStateMachine {
         this.checkpoints = checkpoints;
         this.log = log;
         this.listener = listener;
+        otherSites = new OtherSites(data, new Estate(founding.charter()));
         logFolder = new LogFolderSync(data);
         StoredVoters.restore(data, checkpoints.latest());
         state = load();
@@ -118,6 +123,10 @@ final class LedgerMachine extends BaseStateMachine {
 
     Terms terms() {
         return terms;
+    }
+
+    Set<String> otherSites() {
+        return otherSites.names();
     }
 
     DiskHistory history() {
@@ -161,7 +170,7 @@ final class LedgerMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
-    private void apply(TransactionContext transaction) {
+    private void apply(TransactionContext transaction) throws IOException {
         LogEntryProto entry = transaction.getLogEntry();
         State now = state;
         Position position = new Position(entry.getTerm(), entry.getIndex());
@@ -184,6 +193,7 @@ final class LedgerMachine extends BaseStateMachine {
             listener.lost(batch.epoch());
         } else {
             now.activity.applied(batch);
+            otherSites.follow(applied.books().estate());
             listener.applied(applied);
         }
         if (now.schedule.applied(bytes.size())) {

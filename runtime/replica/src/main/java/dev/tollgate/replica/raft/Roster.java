@@ -6,6 +6,7 @@ import dev.tollgate.replica.store.Starts;
 import dev.tollgate.replica.store.Starts.Start;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ final class Roster {
     /** The last process that used this folder. */
     private final @Nullable Start ofFolder;
 
+    private final boolean downgraded;
+
     private volatile Map<String, Start> saved;
     private volatile @Nullable Start own;
 
@@ -31,9 +34,15 @@ final class Roster {
         this.data = data;
         this.self = self;
         this.incarnation = incarnation;
-        saved = Starts.read(data);
-        known = new ConcurrentHashMap<>(saved);
-        ofFolder = saved.get(self);
+        Starts stored = Starts.read(data);
+        ofFolder = stored.byReplica().get(self);
+        downgraded = stored.outdated();
+        known = new ConcurrentHashMap<>(stored.byReplica());
+        if (downgraded) {
+            // They would bar the processes that now run.
+            known.keySet().retainAll(Set.of(self));
+        }
+        saved = Map.copyOf(known);
         this.seal = seal;
     }
 
@@ -52,7 +61,7 @@ final class Roster {
                     name,
                     (same, last) -> last.incarnation() == status.incarnation()
                             ? last
-                            : new Start(last.number() + 1, status.incarnation()));
+                            : new Start(last.number() + 1, status.incarnation(), last.line()));
         }
     }
 
@@ -105,11 +114,17 @@ final class Roster {
             return;
         }
         Start latest = now.get(self);
-        if (latest != null && !latest.equals(ofFolder) && latest.incarnation() != incarnation) {
+        if (latest != null && !ranHere(latest)) {
             // The replica has run on another folder since this one.
             seal.remove();
         }
-        Starts.write(data, now);
+        new Starts(now, downgraded && (latest == null || latest.incarnation() != incarnation)).write(data);
         saved = now;
+    }
+
+    private boolean ranHere(Start start) {
+        return start.incarnation() == incarnation
+                || start.equals(ofFolder)
+                || (downgraded && ofFolder != null && start.line() == ofFolder.line());
     }
 }

@@ -65,7 +65,11 @@ public final class Backup {
     private static void freeze(DataFolder source, DataFolder frozen, int attempts) throws IOException {
         try {
             link(
-                    Stream.of(source.identityFile(), source.foundingFile(), source.originFile())
+                    Stream.of(
+                                    source.identityFile(),
+                                    source.foundingFile(),
+                                    source.originFile(),
+                                    source.otherSitesFile())
                             .filter(Files::exists)
                             .toList(),
                     frozen.root());

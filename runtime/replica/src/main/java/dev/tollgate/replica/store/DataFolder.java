@@ -59,7 +59,7 @@ public record DataFolder(Path root, Identity identity) {
             }
             checkOrLabel();
             Files.deleteIfExists(overrideFile());
-            Starts.dropIfOutdated(this);
+            Starts.noteDowngrade(this);
             Folders.delete(scratch());
             Files.createDirectories(scratch());
             Folders.replace(startsKeptMark(), Files::createFile);
@@ -107,6 +107,10 @@ public record DataFolder(Path root, Identity identity) {
 
     Path originFile() {
         return root.resolve("origin.smile");
+    }
+
+    Path otherSitesFile() {
+        return root.resolve("other-sites.smile");
     }
 
     Path foundingFile() {
@@ -195,6 +199,7 @@ public record DataFolder(Path root, Identity identity) {
     public Path setRecordsAside() throws IOException {
         remove(founderMark());
         remove(originFile());
+        remove(otherSitesFile());
         Path aside = Files.createTempDirectory(root, "unproven-");
         Files.move(raft(), aside.resolve(raft().getFileName()));
         Folders.sync(aside);

@@ -6,12 +6,27 @@ import java.util.Comparator;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
 
-/** The file that holds the latest start of each replica of the cell, by name. */
-public record Starts(Map<String, Start> byReplica) {
-    /** One process. {@code incarnation} is the random number by which its requests name it. */
-    public record Start(long number, long incarnation) implements Comparable<Start> {
+/**
+ * The file that holds the latest start of each replica of the cell, by name.
+ *
+ * @param outdated an earlier release has run on the folder since, so the processes that it names may be long gone
+ */
+public record Starts(Map<String, Start> byReplica, boolean outdated) {
+    private static final Starts NONE = new Starts(Map.of(), false);
+
+    /**
+     * One process.
+     *
+     * @param incarnation the random number by which its requests name it
+     * @param line its incarnation. One of an earlier release, which cannot tell its folder, has that of the start before.
+     */
+    public record Start(long number, long incarnation, long line) implements Comparable<Start> {
         private static final Comparator<Start> ORDER =
                 Comparator.comparingLong(Start::number).thenComparingLong(Start::incarnation);
+
+        public Start(long number, long incarnation) {
+            this(number, incarnation, incarnation);
+        }
 
         @Override
         public int compareTo(Start other) {
@@ -20,25 +35,23 @@ public record Starts(Map<String, Start> byReplica) {
     }
 
     /** Empty if there is none, or it is damaged: the other replicas have the same. */
-    public static Map<String, Start> read(DataFolder data) throws IOException {
+    public static Starts read(DataFolder data) throws IOException {
         try {
-            return Files.exists(data.startsFile())
-                    ? Map.copyOf(CheckedFile.read(data.startsFile(), Starts.class).byReplica)
-                    : Map.of();
+            return Files.exists(data.startsFile()) ? CheckedFile.read(data.startsFile(), Starts.class) : NONE;
         } catch (DamagedFileException fault) {
             LoggerFactory.getLogger(Starts.class).warn("{}. It is made anew.", fault.getMessage());
-            return Map.of();
+            return NONE;
         }
     }
 
-    /** After a downgrade the file would name processes that are long gone, and so bar those that run. */
-    static void dropIfOutdated(DataFolder data) throws IOException {
+    /** Call it before the scratch folder is emptied. */
+    static void noteDowngrade(DataFolder data) throws IOException {
         if (!Folders.list(data.scratch()).isEmpty() && !Files.exists(data.startsKeptMark())) {
-            data.remove(data.startsFile());
+            new Starts(read(data).byReplica, true).write(data);
         }
     }
 
-    public static void write(DataFolder data, Map<String, Start> starts) throws IOException {
-        Folders.replace(data.startsFile(), draft -> CheckedFile.write(draft, new Starts(starts)));
+    public void write(DataFolder data) throws IOException {
+        Folders.replace(data.startsFile(), draft -> CheckedFile.write(draft, this));
     }
 }

@@ -75,9 +75,9 @@ class DataFolderTest {
     @Test
     void theStartsOfOtherReplicasOutlastARestartButNotADowngrade() throws IOException {
         DataFolder data = new DataFolder(root, EU);
-        Map<String, Starts.Start> starts = Map.of("r1", new Starts.Start(5, 7));
+        Starts starts = new Starts(Map.of("r1", new Starts.Start(5, 7)), false);
         data.claim().close();
-        Starts.write(data, starts);
+        starts.write(data);
         Folders.delete(data.scratch());
         data.claim().close();
         Folders.delete(data.scratch());
@@ -91,6 +91,6 @@ class DataFolderTest {
         Files.createDirectories(data.scratch().resolve("history"));
 
         data.claim().close();
-        assertThat(Starts.read(data)).isEmpty();
+        assertThat(Starts.read(data).outdated()).isTrue();
     }
 }

@@ -44,7 +44,7 @@ class SealTest {
             Map<Path, byte[]> copy = new HashMap<>();
             try (Seal seal = Seal.open(data)) {
                 seal.affix();
-                Starts.write(data, Map.of("r1", new Starts.Start(5, 7)));
+                new Starts(Map.of("r1", new Starts.Start(5, 7)), false).write(data);
                 for (Path file : Folders.list(data.root())) {
                     if (Files.isRegularFile(file)) {
                         copy.put(file, Files.readAllBytes(file));
@@ -63,7 +63,7 @@ class SealTest {
             }
 
             assertThat(holds()).as("after %d renewals", renewals).isFalse();
-            assertThat(Starts.read(data)).isEmpty();
+            assertThat(Starts.read(data).byReplica()).isEmpty();
         }
     }
 

@@ -123,10 +123,10 @@ public final class Switchboard implements Agent.Network {
         Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell, HEAP_BYTES, false);
         witnessCall.start(
                 loops.vertx(),
-                peers.serving().stream()
+                () -> peers.serving().stream()
                         .filter(peer -> !Objects.equals(peer.cell(), config.cell()))
                         .toList(),
-                config.founding().cells().get(cell).sites(),
+                replica::otherSites,
                 node -> send(node, call),
                 replica::witnessesHeard);
     }

@@ -6,8 +6,10 @@ import dev.tollgate.transport.NodeConfig.Peer;
 import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -35,11 +37,17 @@ final class WitnessCall {
     private final Map<String, Memory> heard = new ConcurrentHashMap<>();
     private int looks;
 
-    void start(Vertx vertx, List<Peer> nodes, List<String> ownSites, Consumer<String> call, Consumer<Hearing> tell) {
+    void start(
+            Vertx vertx,
+            Supplier<List<Peer>> listed,
+            Supplier<Set<String>> otherSites,
+            Consumer<String> call,
+            Consumer<Hearing> tell) {
         long deadlineMs = Monotonic.millis() + WAIT_MS;
         // On the loop, since a timer that is set from another thread may fire before it can be cancelled.
         vertx.runOnContext(started -> vertx.setPeriodic(0, LOOK_MS, timer -> {
-            Hearing hearing = hearing(nodes, ownSites, Monotonic.millis() > deadlineMs);
+            List<Peer> nodes = listed.get();
+            Hearing hearing = hearing(nodes, otherSites.get(), Monotonic.millis() > deadlineMs);
             tell.accept(hearing);
             if (hearing == Hearing.ENOUGH) {
                 vertx.cancelTimer(timer);
@@ -58,21 +66,25 @@ final class WitnessCall {
      * up once another has run throughout, or half of the cell's sites have told what they had stored. If none of its own
      * sites' nodes is silent, there is nobody left who is likely to know more.
      */
-    Hearing hearing(List<Peer> nodes, List<String> ownSites, boolean timeIsUp) {
+    Hearing hearing(List<Peer> nodes, Set<String> otherSites, boolean timeIsUp) {
         if (nodes.stream().allMatch(this::isHeard)) {
             return Hearing.ENOUGH;
         }
         if (!timeIsUp) {
             return Hearing.NOT_YET;
         }
-        long recalling = countSites(nodes.stream().filter(node -> heard.get(node.name()) == Memory.STORED), ownSites);
-        boolean half = 2 * recalling >= countSites(nodes.stream(), ownSites);
-        boolean allOwn = countSites(nodes.stream().filter(node -> !isHeard(node)), ownSites) == 0;
-        return heard.containsValue(Memory.LIVE) || half || allOwn ? Hearing.ENOUGH : Hearing.ASKED;
+        List<Peer> near =
+                nodes.stream().filter(node -> !otherSites.contains(node.site())).toList();
+        List<Peer> own = near.isEmpty() ? nodes : near;
+        long recalling = countSites(own.stream().filter(node -> heard.get(node.name()) == Memory.STORED));
+        boolean half = 2 * recalling >= countSites(own.stream());
+        return heard.containsValue(Memory.LIVE) || half || own.stream().allMatch(this::isHeard)
+                ? Hearing.ENOUGH
+                : Hearing.ASKED;
     }
 
-    private static long countSites(Stream<Peer> nodes, List<String> among) {
-        return nodes.map(Peer::site).filter(among::contains).distinct().count();
+    private static long countSites(Stream<Peer> nodes) {
+        return nodes.map(Peer::site).distinct().count();
     }
 
     private boolean isHeard(Peer node) {

@@ -9,6 +9,7 @@ import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,11 @@ class WitnessCallTest {
         assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
     }
 
+    @Test
+    void aCellWithNoSiteOfItsOwnCountsAll() {
+        assertThat(call.hearing(NODES, Set.of("a", "b", "c", "far"), true)).isEqualTo(Hearing.ASKED);
+    }
+
     /** The machines that answer were rolled back whole. They say just what they would after a power failure. */
     @Test
     @KnownBug("J1")
@@ -86,6 +92,6 @@ class WitnessCallTest {
     }
 
     private Hearing hearing(boolean timeIsUp) {
-        return call.hearing(NODES, List.of("a", "b", "c"), timeIsUp);
+        return call.hearing(NODES, Set.of("far"), timeIsUp);
     }
 }
