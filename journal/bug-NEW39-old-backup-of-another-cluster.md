@@ -1,13 +1,13 @@
-# NEW39. Another cluster's backup from before the upgrade is trusted
+# Another cluster's backup from before the upgrade was trusted
 
-Status: open
+Status: fixed
 
-Found by a tester that was a model, on real processes.
+Found by a tester that was a model, on real processes. Two clusters of the last release had one topology. One was upgraded, and a replica of it was restored from the other's backup. It led, and an admitted ID read 404.
 
-Two clusters of the last release had one topology. One was upgraded, and a replica of it was restored from the other's backup. It led, and an admitted ID read 404.
+**Cause.** NEW31's fix compares origins, which are set at feature level 2, and passed a folder that has none.
 
-**Cause.** NEW31's fix compares origins, which are set at feature level 2. `Participant.requireSameCell` passes a folder that has none. The two logs must have the same term at the backup's end.
+**Fix.** [NEW38's](bug-NEW38-backup-between-two-restores.md). The last release logged the stamps too, so they are read from the backup's log. If nobody knows them, the replica is refilled.
 
-**Not tried.** Refilling a folder that has records and no origin, or comparing the client ID of its last entry with the leader's.
+**Test.** The second half of `FoundingTest.aBackupOfAnotherClusterThatWasFoundedAlikeIsRefused`.
 
-**Expected failure.** `testing/bugs/old_backup_of_twin.py`.
+**Rerun.** It holds: the admission is kept.
