@@ -90,6 +90,7 @@ public sealed interface Message {
      * @param standing how much of each quota the receiver should hold, used or not; null for none
      * @param term null until the receiver has been granted one
      * @param promised all that the owner has reserved, booked or lent. The last release sends none.
+     * @param holding the lines on which it holds what the receiver has {@link Awaited}; null for none
      */
     record Offer(
             long[] lent,
@@ -99,9 +100,10 @@ public sealed interface Message {
             int @Nullable [] draining,
             long @Nullable [] standing,
             @Nullable Grant term,
-            long @Nullable [] promised) {
+            long @Nullable [] promised,
+            @Nullable List<Integer> holding) {
         public Offer withUsedByOthers(long[] other) {
-            return new Offer(lent, other, allowance, draining, standing, term, promised);
+            return new Offer(lent, other, allowance, draining, standing, term, promised, holding);
         }
     }
 
@@ -120,11 +122,25 @@ public sealed interface Message {
      * @param warm whether it has used the resource lately, and would like a float
      * @param term repeated until it is granted
      * @param lacking the part of the need that is for bookings which wait for more of a loan. The last release sends none.
+     * @param awaited null for none
      */
     record Demand(
             long[] returned,
             long[] need,
             boolean[] warm,
             @Nullable TermRequest term,
-            long @Nullable [] lacking) {}
+            long @Nullable [] lacking,
+            @Nullable List<Awaited> awaited) {}
+
+    /**
+     * Asks the owner to hold room for a query that has waited long. It is of feature level 2.
+     *
+     * @param amount beyond the borrower's need
+     * @param waitS how much longer the query may wait
+     */
+    record Awaited(int line, long amount, String tenant, double value, double cores, double expectedS, double waitS) {
+        public Awaited withAmount(long other) {
+            return new Awaited(line, other, tenant, value, cores, expectedS, waitS);
+        }
+    }
 }

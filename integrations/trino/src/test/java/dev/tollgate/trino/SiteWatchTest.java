@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Query;
 import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,7 @@ class SiteWatchTest {
     void aFloodThatNeverStartsHoldsATenthBesideOneStatementAndInTheEndNothing() {
         bench.leases.siteCores = 100;
         List<CompletableFuture<Router.Route>> flood = new ArrayList<>();
+        List<List<Query>> heldAt = new ArrayList<>();
         for (int second = 0; second < 20; second++) {
             for (int i = 0; i < 50; i++) {
                 String table = i % 5 == 0 ? "hive.web.clicks" : "hive.sales.orders";
@@ -85,10 +88,22 @@ class SiteWatchTest {
             }
             bench.pass(1);
             assertThat(bench.leases.heldCores()).isBetween(1.0, 64 + 10.0);
+            heldAt.add(held());
+            if (second >= 5) {
+                assertThat(held())
+                        .as("none outstays its grace while others wait")
+                        .doesNotContainAnyElementsOf(heldAt.get(second - 5));
+            }
         }
         bench.pass(16);
         assertThat(flood).allMatch(CompletableFuture::isDone);
-        assertThat(bench.leases.heldCores()).isLessThanOrEqualTo(64 + 10);
+        assertThat(held().stream()
+                        .map(Query::cores)
+                        .sorted(Comparator.reverseOrder())
+                        .skip(1)
+                        .reduce(0.0, Double::sum))
+                .as("the cores beside the largest statement")
+                .isLessThanOrEqualTo(10);
         bench.pass(30);
         assertThat(bench.leases.heldCores()).isZero();
         assertThat(route().errors()).isEmpty();
@@ -99,15 +114,30 @@ class SiteWatchTest {
         bench.leases.siteCores = 100;
         bench.fra.queries.clear();
         bench.restart();
-        bench.admit();
-        bench.admit();
+        List<String> stale = List.of(bench.admit(), bench.admit());
         CompletableFuture<Router.Route> next = bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of());
-        bench.pass(5);
+        bench.pass(2);
+        assertThat(bench.leases.renewed).as("they may yet start").containsAll(stale);
+        bench.pass(3);
         assertThat(next).isDone();
         String id = next.join().externalHeaders().get(Router.TRACE_TOKEN);
         bench.fra.run("q1", id);
         bench.pass(2);
         assertThat(bench.leases.renewed).containsExactly(id);
+    }
+
+    @Test
+    void norDoPostsThatItMayHideWhichAreRenewedMeanwhile() {
+        bench.leases.siteCores = 100;
+        bench.fra.queries.clear();
+        bench.restart();
+        List<String> unseen = List.of(bench.admit(), bench.admit());
+        bench.fra.hiddenUsers.add("ann");
+        CompletableFuture<Router.Route> next = bench.post(Bench.request("Query", "", "hive.sales.orders"), Map.of());
+        bench.pass(5);
+        assertThat(next).isDone();
+        bench.pass(60);
+        assertThat(bench.leases.renewed).as("they may be running unseen").containsAll(unseen);
     }
 
     @Test
@@ -387,6 +417,12 @@ class SiteWatchTest {
                 .endsWith("fra");
         bench.fra.worker.complete(true);
         assertThat(route().routingGroup()).endsWith("fra");
+    }
+
+    private List<Query> held() {
+        return bench.leases.asked.stream()
+                .filter(query -> bench.leases.states.get(query.id()) == HELD)
+                .toList();
     }
 
     private static ObjectNode again() {

@@ -14,12 +14,13 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The waiting line at a site of 100 cores, where the leader that orders it did not book all that runs there. */
 class LineAcrossLeadersTest {
@@ -30,15 +31,46 @@ class LineAcrossLeadersTest {
 
     @Test
     void roomIsHeldForALargeQueryOfTheSitesOwnCell() {
-        assertThat(admitted(amongSmallOnes("large@a"), PLAIN)).contains("large@a");
+        assertThat(admitted(amongSmallOnes(line(8.1, 3, "large@a", "large", 80, 1000, 40), "a"), PLAIN))
+                .contains("large@a");
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "plainly, 3, 0, a",
+        "if it runs for longer than it may wait, 600, 0, a",
+        "beside a guarantee, 3, 10, a",
+        "among both cells' queries, 3, 0, ab",
+        "among its own cell's, 3, 0, b"
+    })
+    void roomIsHeldForALargeQueryOfAnotherCell(String name, double runsS, double guaranteed, String homes) {
+        List<TenantLimit> tenants = guaranteed == 0 ? List.of() : List.of(guaranteed(guaranteed));
+        Topology topology = new Topology(TWO_CELLS.sites(), TWO_CELLS.links(), tenants);
+
+        assertThat(admitted(topology, amongSmallOnes(line(8.1, runsS, "large@b", "large", 80, 1000, 40), homes), PLAIN))
+                .contains("large@b");
     }
 
     @Test
-    @KnownBug("AD6")
-    void roomIsHeldForALargeQueryOfAnotherCell() {
-        assertThat(admitted(amongSmallOnes("large@b"), PLAIN).contains("large@b"))
-                .as("the large query is admitted")
-                .isTrue();
+    void butNotIfItCouldNotStartInTime() {
+        List<TraceLine> trace = List.of(
+                line(0, 900, "long@a", "x", 50, 1e6, 0),
+                line(1, 3, "large@b", "large", 80, 1000, 40),
+                line(30, 3, "small@a", "small", 50, 1000, 0));
+
+        assertThat(admitted(trace, PLAIN)).containsExactly("long@a", "small@a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"large@a", "large@b"})
+    void heldRoomTurnsOthersAwayUntilItsQueryHasRun(String id) {
+        List<TraceLine> trace = List.of(
+                line(0, 30, "long@a", "x", 50, 1000, 0),
+                line(1, 3, id, "large", 80, 1000, 40),
+                line(20, 60, "early@a", "small", 50, 1000, 0),
+                line(40, 3, "late@a", "small", 100, 1000, 0));
+
+        assertThat(admitted(trace, PLAIN)).containsExactly("long@a", id, "late@a");
     }
 
     @Test
@@ -53,8 +85,7 @@ class LineAcrossLeadersTest {
 
     @Test
     void aGuaranteedTenantsOwnUseMakesNobodySleepThroughARelease() {
-        TenantLimit guaranteed =
-                new TenantLimit("g", null, null, null, null, null, null, null, null, Map.of("a", 50.0));
+
         List<TraceLine> trace = List.of(
                 line(0, 900, "long@a", "x", 30, 1e6, 0),
                 line(0.5, 61.1, "short@a", "x", 20, 1e6, 0),
@@ -62,17 +93,23 @@ class LineAcrossLeadersTest {
                 line(61, 900, "own@a", "g", 50, 1e6, 0),
                 line(61.2, 900, "second@a", "w", 20, 1e3, 120));
 
-        assertThat(admitted(new Topology(TWO_CELLS.sites(), TWO_CELLS.links(), List.of(guaranteed)), trace, PLAIN))
+        assertThat(admitted(new Topology(TWO_CELLS.sites(), TWO_CELLS.links(), List.of(guaranteed(50))), trace, PLAIN))
                 .contains("first@a")
                 .doesNotContain("second@a");
     }
 
-    private static List<TraceLine> amongSmallOnes(String id) {
+    private static TenantLimit guaranteed(double cores) {
+        return new TenantLimit("g", null, null, null, null, null, null, null, null, Map.of("a", cores));
+    }
+
+    /** The small ones' homes are the letters in turn. */
+    private static List<TraceLine> amongSmallOnes(TraceLine large, String homes) {
         List<TraceLine> trace = new ArrayList<>();
         for (int small = 0; small < 300; small++) {
-            trace.add(line(small / 4.0, 3, "small" + small + "@a", "small", 10, 1, 10));
+            trace.add(line(
+                    small / 4.0, 3, "small" + small + "@" + homes.charAt(small % homes.length()), "small", 10, 1, 10));
         }
-        trace.add(line(8.1, 3, id, "large", 80, 1000, 40));
+        trace.add(large);
         trace.sort(Comparator.comparingDouble(TraceLine::atS));
         return trace;
     }

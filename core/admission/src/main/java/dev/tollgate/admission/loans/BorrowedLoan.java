@@ -107,6 +107,7 @@ public final class BorrowedLoan extends Loan {
         for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
             ResourceState resource = resources[line];
             raiseLent(resource, offer.lent()[line]);
+            resource.setOwnerHolds(offer.holding() != null && offer.holding().contains(line));
             if (earlier == null
                     || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
                     || resource.hasLostWorkers()) {
@@ -150,6 +151,7 @@ public final class BorrowedLoan extends Loan {
         long[] need = new long[resources.length];
         long[] lacking = new long[resources.length];
         boolean[] warm = new boolean[resources.length];
+        List<Message.Awaited> awaited = new ArrayList<>(0);
         needAsked = new long[resources.length];
         for (ResourceState resource : resources) {
             returned[resource.line] = committed.returned(resource.index, states.cell());
@@ -157,8 +159,17 @@ public final class BorrowedLoan extends Loan {
             lacking[resource.line] = resource.lacking();
             needAsked[resource.line] = resource.lacking() > 0 ? resource.need() : 0;
             warm[resource.line] = isWarm(resource);
+            if (resource.awaited() != null) {
+                awaited.add(resource.awaited());
+            }
         }
-        return new Message.Demand(returned, need, warm, term.request(this::needsTerm, this::standingPins), lacking);
+        return new Message.Demand(
+                returned,
+                need,
+                warm,
+                term.request(this::needsTerm, this::standingPins),
+                lacking,
+                awaited.isEmpty() ? null : awaited);
     }
 
     private boolean needsTerm() {

@@ -68,6 +68,27 @@ final class Lender {
             stranded += loan.state().followsNeed() ? 0 : loan.outstanding(resource);
         }
         resource.setLent(lent, used, stranded);
+        noteAwaited(resource);
+    }
+
+    /** The wish of highest value counts. Once its query is booked it is a need, and is held on until that has been lent. */
+    private void noteAwaited(ResourceState resource) {
+        Message.Awaited last = resource.awaited();
+        int lastBy = resource.awaitedBy();
+        Message.Awaited best = null;
+        int bestBy = 0;
+        for (LentLoan loan : loans) {
+            Message.Awaited wish = loan.awaited(resource);
+            long unmet = Math.max(0, loan.need(resource) - loan.outstanding(resource));
+            if (wish == null && last != null && lastBy == loan.peer.cell && unmet > 0) {
+                wish = last.withAmount(0);
+            }
+            if (wish != null && (best == null || wish.value() > best.value())) {
+                best = wish.withAmount(wish.amount() + unmet);
+                bestBy = loan.peer.cell;
+            }
+        }
+        resource.setAwaited(best, bestBy);
     }
 
     /** Meets needs, then recalls idle loans if some are left, or else lends ahead of need. */
@@ -103,14 +124,18 @@ final class Lender {
 
         long[] promised = new long[resources.length];
         boolean anyStanding = false;
+        List<Integer> holding = new ArrayList<>(0);
         for (ResourceState resource : resources) {
-            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource);
+            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
             promised[resource.line] = resource.capacity() - resource.spare();
             lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
             usedByOthers[resource.line] =
                     Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
 
             anyStanding |= standingLevels[resource.line] > 0;
+            if (resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell) {
+                holding.add(resource.line);
+            }
         }
         return new Message.Offer(
                 lent,
@@ -119,12 +144,13 @@ final class Lender {
                 drainingLines(ledger),
                 anyStanding ? standingLevels.clone() : null,
                 loan.grant(),
-                promised);
+                promised,
+                holding.isEmpty() ? null : holding);
     }
 
     /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */
-    private long wanted(ResourceState resource) {
-        long wanted = resource.lacking() + resource.held();
+    private long wanted(ResourceState resource, LentLoan loan) {
+        long wanted = resource.lacking() + resource.heldAgainst(loan.peer.cell);
         for (ResourceState pool : states.poolsOf(resource)) {
             wanted -= Math.max(0, pool.lacking() - Math.max(0, pool.spare()));
         }
@@ -250,7 +276,7 @@ final class Lender {
     }
 
     private void grant(ResourceState resource, LentLoan loan, long wanted) {
-        long amount = Math.min(wanted, resource.spare() - resource.lacking() - resource.held());
+        long amount = Math.min(wanted, resource.spare() - resource.lacking() - resource.heldAgainst(loan.peer.cell));
         if (amount > 0) {
             loan.lend(resource, amount);
         }

@@ -11,9 +11,11 @@ import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's end of a {@link Loan}. It grants terms, and takes back what a lost borrower can no longer be using. */
@@ -53,6 +55,10 @@ final class LentLoan extends Loan {
             });
         }
         ResourceState[] resources = resources();
+        Stream.of(demand, earlier)
+                .flatMap(said -> awaitedIn(said).stream())
+                .filter(wish -> wish.line() < resources.length)
+                .forEach(wish -> resources[wish.line()].touch());
         Loans committed = states.ledger().loans();
         for (int line = 0; line < Math.min(resources.length, demand.need().length); line++) {
             ResourceState resource = resources[line];
@@ -105,6 +111,19 @@ final class LentLoan extends Loan {
         Message.Demand demand = demandFor(resource);
         long[] lacking = demand == null ? null : demand.lacking();
         return lacking == null ? 0 : Math.max(0, use(resource) - (need(resource) - lacking[resource.line]));
+    }
+
+    Message.@Nullable Awaited awaited(ResourceState resource) {
+        for (Message.Awaited wish : awaitedIn(demandFor(resource))) {
+            if (wish.line() == resource.line) {
+                return wish;
+            }
+        }
+        return null;
+    }
+
+    private static List<Message.Awaited> awaitedIn(Message.@Nullable Demand demand) {
+        return demand == null || demand.awaited() == null ? List.of() : demand.awaited();
     }
 
     boolean isWarm(ResourceState resource) {

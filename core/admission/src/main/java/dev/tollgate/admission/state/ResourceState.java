@@ -1,8 +1,10 @@
 package dev.tollgate.admission.state;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. Each group
@@ -32,6 +34,11 @@ public final class ResourceState {
     private long lacking;
     private long held;
     private long lastBookedAt = Timeline.LONG_AGO;
+
+    // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
+    private Message.@Nullable Awaited awaited;
+    private int awaitedBy;
+    private boolean ownerHolds;
 
     // From the probes.
     private long healthy = Long.MAX_VALUE;
@@ -92,6 +99,24 @@ public final class ResourceState {
     /** For a query that has waited long. */
     public long held() {
         return held;
+    }
+
+    public Message.@Nullable Awaited awaited() {
+        return awaited;
+    }
+
+    public int awaitedBy() {
+        return awaitedBy;
+    }
+
+    /** Whether the owner has agreed to hold what is awaited. */
+    public boolean ownerHolds() {
+        return ownerHolds;
+    }
+
+    /** If it is owned, the held room that the borrower cannot have. */
+    public long heldAgainst(int borrower) {
+        return ownerHolds && awaitedBy == borrower ? 0 : held;
     }
 
     public long lastBookedAt() {
@@ -210,6 +235,18 @@ public final class ResourceState {
     public void setHeld(long amount) {
         held = amount;
         touch();
+    }
+
+    public void setAwaited(Message.@Nullable Awaited wish, int byCell) {
+        awaited = wish;
+        awaitedBy = byCell;
+    }
+
+    public void setOwnerHolds(boolean holds) {
+        if (ownerHolds != holds) {
+            ownerHolds = holds;
+            touch();
+        }
     }
 
     public void setHealthy(long millicores, long now) {

@@ -1,5 +1,6 @@
 package dev.tollgate.admission.waiting;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -7,6 +8,7 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.waiting.RunningQueries.Forecast;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.FeatureLevel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,13 +20,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Room that is held for a large waiting query, so that a stream of small ones cannot starve it. It is given a start, by the
  * planned ends of the running queries, and free room is held only as far as those ends will not provide. A resource is
- * held for one query, and each of its plans judges the hold again.
+ * held for one query, and each of its plans judges the hold again. Another cell's resource is held by its owner too, which
+ * would otherwise give what falls free to its own line first.
  */
 final class Holds {
     private static final class Hold {
         final Attempt holder;
         /** Of what it will take, the resources that it has lacked. */
         Claims needs = Claims.NONE;
+
+        /** Those on which only their owners know what runs. They are held here while they are held there. */
+        Claims leftToOwners = Claims.NONE;
 
         long start;
         /** What those that go before it in the line may still take. */
@@ -72,7 +78,7 @@ final class Holds {
                 return;
             }
             long missing = lacking.amountOf(resource) - state.held();
-            Forecast forecast = running.forecast(state, missing, attempt);
+            Forecast forecast = forecast(state, missing, attempt);
             start = Math.max(start, forecast.at());
             cost += forecast.cost();
             lacksAny |= missing > 0;
@@ -99,7 +105,11 @@ final class Holds {
         if (hold != null) {
             for (int resource : hold.needs.resources()) {
                 byResource.remove(resource);
-                states.get(resource).setHeld(0);
+                ResourceState state = states.get(resource);
+                state.setHeld(0);
+                if (!state.owned) {
+                    state.setAwaited(null, states.cell());
+                }
             }
         }
     }
@@ -112,12 +122,41 @@ final class Holds {
             return null;
         }
         long wanted = hold.needs.amountOf(state.index) - running.releasedBy(state, hold.start);
-        long held = Math.max(0, Math.min(wanted, unreserved(state)));
+        boolean declined = hold.leftToOwners.amountOf(state.index) > 0 && !state.ownerHolds();
+        long held = declined ? 0 : Math.max(0, Math.min(wanted, unreserved(state)));
+        if (asksOwner(state)) {
+            state.setAwaited(wishOf(hold.holder, state, Math.max(0, wanted - held)), states.cell());
+        }
         if (held != state.held()) {
             state.setHeld(held);
         }
         Claims lacking = hold.needs.map((resource, amount) -> amount - unreserved(states.get(resource)));
         return lacking.size() == 0 ? hold.holder : null;
+    }
+
+    private Message.Awaited wishOf(Attempt holder, ResourceState state, long amount) {
+        double waitS = (double) Math.max(0, holder.waitsUntil - time.now()) / Timeline.SECOND;
+        return new Message.Awaited(
+                state.line, amount, holder.query.tenant(), holder.value, holder.query.cores(), holder.expectedS, waitS);
+    }
+
+    /** Makes, renews or ends the hold of one resource for another cell's query, by the rules for this cell's own. */
+    void considerFor(Attempt standIn, ResourceState state, long amount) {
+        Hold old = byHolder.get(standIn);
+        giveBack(standIn);
+        Forecast forecast = running.forecast(state, amount - unreserved(state), standIn);
+        if (isOpenTo(standIn, state) && isWorthIt(standIn, forecast)) {
+            take(old != null ? old : new Hold(standIn), Claims.of(state.index, amount), forecast.at());
+        }
+    }
+
+    /** Returns whether there is such a hold. */
+    boolean resize(Attempt standIn, ResourceState state, long amount) {
+        Hold hold = byHolder.get(standIn);
+        if (hold != null) {
+            hold.needs = Claims.of(state.index, amount);
+        }
+        return hold != null;
     }
 
     /** The held room that the query may be planned on. */
@@ -174,6 +213,7 @@ final class Holds {
 
     private void take(Hold hold, Claims needs, long start) {
         hold.needs = needs;
+        hold.leftToOwners = needs.map((resource, amount) -> isLeftToOwner(states.get(resource)) ? amount : 0);
         hold.start = start;
         byHolder.put(hold.holder, hold);
         for (int resource : needs.resources()) {
@@ -193,7 +233,19 @@ final class Holds {
         return missing > 1
                 && isOpenTo(attempt, state)
                 && blocker.needed() > running.nextRelease(state)
-                && isWorthIt(attempt, running.forecast(state, missing - state.held(), attempt));
+                && isWorthIt(attempt, forecast(state, missing - state.held(), attempt));
+    }
+
+    private Forecast forecast(ResourceState state, long lacking, Attempt attempt) {
+        return running.forecast(state, isLeftToOwner(state) ? 0 : lacking, attempt);
+    }
+
+    private boolean isLeftToOwner(ResourceState state) {
+        return asksOwner(state) && running.nextRelease(state) == 0;
+    }
+
+    private boolean asksOwner(ResourceState state) {
+        return !state.owned && states.estate().hasLevel(FeatureLevel.TWO);
     }
 
     private static boolean isWorthIt(Attempt attempt, Forecast forecast) {

@@ -38,6 +38,7 @@ public final class WaitingRoom {
     private final RunningQueries running;
     private final FairOrder order;
     private final Holds holds;
+    private final BorrowersHolds borrowersHolds;
     private final CheaperLater cheaperLater;
     private final Consumer<Attempt> onTimeUp;
 
@@ -59,6 +60,7 @@ public final class WaitingRoom {
         context.leases().all().forEach(running::inherit);
         order = new FairOrder(running);
         holds = new Holds(states, time, running, order);
+        borrowersHolds = new BorrowersHolds(time, holds);
         cheaperLater = new CheaperLater(context, running);
         due = new RankedQueue(order);
     }
@@ -185,6 +187,9 @@ public final class WaitingRoom {
 
     /** Held room grows first, and what is left is offered to the line. */
     public void review(ResourceState state) {
+        if (state.owned) {
+            borrowersHolds.review(state);
+        }
         Attempt holder = holds.review(state);
         if (holder != null && stays.containsKey(holder)) {
             due.add(holder);
