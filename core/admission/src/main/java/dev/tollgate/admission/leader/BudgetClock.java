@@ -3,7 +3,6 @@ package dev.tollgate.admission.leader;
 import static dev.tollgate.model.BillingPeriod.DAY;
 
 import dev.tollgate.admission.Message;
-import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -36,7 +35,7 @@ final class BudgetClock {
         if (uncommitted) {
             return;
         }
-        if (Math.abs(nowMs - loggedMs) >= Calendar.LOGGING_PERIOD_MS) {
+        if (context.calendar().isDueAfter(loggedMs)) {
             propose(new Entry.Barrier());
         } else if (DAY.at(nowMs) != day || dayJustBefore(nowMs) != dayJustBefore(loggedMs)) {
             if (budgets().findAny().isPresent()) {

@@ -18,7 +18,7 @@ public final class Calendar {
     private static final long MOST_ERROR_MS = 30_000;
 
     /** An idle leader logs the date this often, so that its successor's differs from the last by less than that error. */
-    public static final long LOGGING_PERIOD_MS = 10_000;
+    private static final long LOGGING_PERIOD_MS = 10_000;
 
     /** A new leader whose date differs from the log's waits this long for the sites to settle that. */
     private static final long PATIENCE = 500 * Timeline.MILLISECOND;
@@ -86,6 +86,12 @@ public final class Calendar {
     /** Has the next reading compared with the sites' latest. */
     public void review() {
         counted = false;
+    }
+
+    /** Whether the log's date is getting too old for the next leader. Agents that tell no date would not outvote that one's. */
+    public boolean isDueAfter(long loggedMs) {
+        return Math.abs(latestMs - loggedMs) >= LOGGING_PERIOD_MS
+                && (bySite.isEmpty() || bySite.values().stream().anyMatch(vote -> vote.offsetMs != null));
     }
 
     /** Nothing may be logged before this. */
