@@ -8,6 +8,6 @@ Found by a tester that was a model, on real processes. The site was retired and 
 
 **Fix.** It is also probed while a link to or from it is.
 
-**Test.** `SiteHealthTest.aRetiredSiteThatOnlySendsAQueryItsDataIsStillWatched`.
+**Test.** `SiteHealthTest.aRetiredSiteThatOnlyGetsAQuerysOutputIsStillWatched`. A first test retired the sending site, and passed without the fix, since a link's probe goes through that.
 
 **Run again.** The tester's script holds on real processes.

@@ -5,7 +5,11 @@ import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What is admitted to a site that loses workers, and what its holders are told. */
@@ -50,9 +54,11 @@ class SiteHealthTest {
     }
 
     @Test
-    void aRetiredSiteThatOnlySendsAQueryItsDataIsStillWatched() {
+    void aRetiredSiteThatOnlyGetsAQuerysOutputIsStillWatched() {
         Regions regions = new Regions();
-        String id = regions.admit(regions.streaming(0, "na1", "na0", 1));
+        Input input = new Input("", List.of("na0"), 0, 1, 1, false, null, List.of("na0"));
+        String id = regions.admit(
+                new Query("q@na0", 600, 1e9, "default", Map.of(), "na1", 0, null, 600, null, false, List.of(input)));
         regions.editSite("na1", 10, Site.State.RETIRED);
 
         regions.stage.world.setSiteDown(1, true);
