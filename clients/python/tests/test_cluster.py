@@ -123,12 +123,25 @@ def test_a_block_grows_and_keeps_what_it_has_if_it_cannot(client: Client) -> Non
     assert lease_state(client, large) == "completed"
 
 
-def test_a_renewal_says_what_is_down(client: Client, nodes: Nodes) -> None:
+def test_a_block_hears_what_is_down(nodes: Nodes) -> None:
     agent = next(node for node in nodes if node["role"] == "agent" and node["site"] != "fra")
     site = agent["site"]
     asked: Query = {**query(), "compute_sites": [site], "inputs": [{"sites": [site], "gb": 1, "cores": 1}]}
-    with client.reserve(asked), paused(agent):
-        until(lambda: client.renew(asked["id"]).down == [site])
+    client = Client([node["url"] for node in nodes if node is not agent], patience_s=300)
+    with client.reserve(asked) as reservation:
+        assert reservation.down == []
+
+        def renewed_down() -> list[str]:
+            # Its own thread renews at once when woken, so the lease can be long.
+            with reservation._changed:
+                reservation._changed.notify_all()
+            return list(reservation.down)
+
+        with paused(agent):
+            until(renewed_down)
+            assert reservation.down == [site]
+            assert client.renew(asked["id"]).down == [site]
+        until(lambda: not renewed_down())
 
 
 def test_an_exception_cancels(client: Client) -> None:

@@ -34,6 +34,8 @@ CASES = {
     "a twin comes": (LONG_S, "start works start fails finish succeeds", "completed"),
     "a twin is stopped": (LONG_S, "fill start waits start joins stop fails free works finish succeeds", "completed"),
     "another resumes it": (SHORT_S, "start works resume works_alone finish succeeds fails", "completed"),
+    "it is stopped before it hears of a resume": (LONG_S, "start works take_over stop fails", "held"),
+    "its work ends before it hears of a resume": (LONG_S, "start works take_over finish fails", "held"),
     "it dies while it waits, and another resumes it":
         (SHORT_S, "fill start waits resume joins kill_first free works finish succeeds", "completed"),
 }  # fmt: skip
@@ -85,6 +87,10 @@ class Life:
 
     def resume(self) -> None:
         self.launch("python" if self.kind == "run" else self.kind, "resume")
+
+    def take_over(self) -> None:
+        """The first step of a resume, without its wait."""
+        assert self.client._calls.resume(self.query["id"], "successor").record.resumed_by == "successor"
 
     def fill(self) -> None:
         assert self.client.submit(self.filler).may_run

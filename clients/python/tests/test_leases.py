@@ -1,6 +1,7 @@
 """The keeping of a lease, in virtual time."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
 import pytest
 from virtual import BUSY, Answer, World, ended, held, usual
@@ -119,3 +120,19 @@ def test_a_holder_whose_query_is_resumed_loses_it_and_ends_nothing(world: World,
     world.node.script = script
     lose(world, "resumed" if renewals_get_through else "in time", lambda _: world.sleep(40))
     assert world.node.endings == []
+
+
+@pytest.mark.parametrize(
+    ("ending", "detail"),
+    [
+        ("complete", "holder: is not a known field. Check its spelling against: actual."),
+        ("cancel", "This path takes no body, and would ignore this one. Send none."),
+    ],
+)
+def test_a_node_that_knows_no_holders_is_asked_again_without_one(world: World, ending: str, detail: str) -> None:
+    refusals: list[Answer] = [(400, {"detail": detail})]
+    world.node.script = lambda op, key: refusals.pop() if op == ending and refusals else usual(op, key)
+    with suppress(ZeroDivisionError), world.client().reserve(query()):
+        if ending == "cancel":
+            raise ZeroDivisionError
+    assert world.node.endings == [f"{ending} q"] * 2

@@ -9,6 +9,8 @@ from .errors import Conflict, Refused
 from .model import Query, Record
 
 HOLDER_LABEL = "tollgate.holder"
+# How a node of the last release refuses an ending's holder. Nothing can be resumed while one is in service.
+KNOWS_NO_HOLDERS = ("holder: is not a known field", "takes no body")
 
 
 class Answer(NamedTuple):
@@ -52,9 +54,13 @@ class Calls:
         reply = self._about("POST", query_id, "/renew", None, deadline)
         return Answer(record_of(reply, 200, 409), reply.sent_at)
 
-    def end(self, query_id: str, ending: str, actual: object, deadline: float) -> Record:
-        body = {"actual": actual} if actual else None
-        return record_of(self._about("POST", query_id, "/" + ending, body, deadline), 200)
+    def end(self, query_id: str, ending: str, actual: object, deadline: float, holder: str | None = None) -> Record:
+        """With a holder's name it ends nothing that another has resumed, however late it arrives."""
+        body = {name: value for name, value in (("actual", actual), ("holder", holder)) if value}
+        reply = self._about("POST", query_id, "/" + ending, body or None, deadline)
+        if holder and reply.status == 400 and any(words in reply.detail for words in KNOWS_NO_HOLDERS):
+            return self.end(query_id, ending, actual, deadline)
+        return record_of(reply, 200)
 
     def _decided(self, method: str, query_id: str, action: str, body: object, wait_s: object) -> Reply:
         # A node names the field if the wait is no number.

@@ -112,12 +112,12 @@ class Holders:
     def _withdraw_unrepeated(self, call: _Unanswered, deadline: float) -> None:
         own = self._is_own(call.query_id, call.holder, deadline, if_unknown=False)
         if own and self._unanswered.get((os.getpid(), call.query_id)) is call:
-            self.calls.end(call.query_id, "cancel", None, deadline)
+            self.calls.end(call.query_id, "cancel", None, deadline, call.holder)
 
     def _withdraw(self, query_id: str, holder: str, deadline: float) -> None:
         """The submit may still be on its way, so an unknown ID is cancelled too."""
         if self._is_own(query_id, holder, deadline, if_unknown=True):
-            self.calls.end(query_id, "cancel", None, deadline)
+            self.calls.end(query_id, "cancel", None, deadline, holder)
 
     def _is_own(self, query_id: str, holder: str, deadline: float, *, if_unknown: bool) -> bool:
         """Whether the ID waits or is held for this holder's submit, and not for another's."""

@@ -12,6 +12,7 @@ from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
 from .model import Actual, Query, Record
 
 ENDED = "The reservation's block has ended."
+RESUMED = "Another holder has resumed the query."
 CHILD_POLL_S = 0.1
 LOG = logging.getLogger(__package__)
 
@@ -141,7 +142,7 @@ class Reservation:
 
     def _release(self, query_id: str, ending: str, actual: object, deadline: float) -> Record | None:
         try:
-            return self._calls.end(query_id, ending, actual, deadline)
+            return self._calls.end(query_id, ending, actual, deadline, self._holder)
         except TollgateError as fault:
             if actual and isinstance(fault, Refused) and fault.status in (400, 413):
                 raise
@@ -193,7 +194,7 @@ class Reservation:
             self._lose(_ended(record))
         elif record.resumed_by not in (None, self._holder):
             self._released = True
-            self._lose("Another holder has resumed the query.")
+            self._lose(RESUMED)
         elif not self._over:
             self._promise.until = self._promised_until = max(self._promised_until, promised_until)
             self.down = record.down
@@ -229,4 +230,4 @@ class Reservation:
 
 
 def _ended(record: Record) -> str:
-    return f"The lease has ended: {record.lease_state}."
+    return RESUMED if record.held else f"The lease has ended: {record.lease_state}."

@@ -39,7 +39,10 @@ final class Call {
             Op op,
             @Nullable String id,
             @Nullable Query query,
-            @Nullable Actual actual) {}
+            @Nullable Actual actual,
+            @Nullable String holder) {}
+
+    private record Ending(@Nullable Actual actual, @Nullable String holder) {}
 
     static final List<Pace> PACES = List.of(Pace.values());
 
@@ -71,12 +74,17 @@ final class Call {
 
     static Call submit(Query query) {
         Pace pace = query.maxWaitS() > 0 ? Pace.MAY_WAIT : Pace.DECISION;
-        return new Call(pace, QueryRecord.class, query.id(), new Operation(Op.SUBMIT, null, query, null), null);
+        return new Call(pace, QueryRecord.class, query.id(), new Operation(Op.SUBMIT, null, query, null, null), null);
     }
 
-    static Call about(Op op, String id, @Nullable Actual actual) {
+    static Call about(Op op, String id) {
         Pace pace = op == Op.RENEW ? Pace.RENEWAL : Pace.QUICK;
-        return new Call(pace, QueryRecord.class, QueryId.check(id), new Operation(op, id, null, actual), null);
+        return new Call(pace, QueryRecord.class, QueryId.check(id), new Operation(op, id, null, null, null), null);
+    }
+
+    static Call ending(Op op, String id, @Nullable Actual actual, @Nullable String holder) {
+        return new Call(
+                Pace.QUICK, QueryRecord.class, QueryId.check(id), new Operation(op, id, null, actual, holder), null);
     }
 
     static Call document(HttpRequest request, Class<?> type) {
@@ -124,15 +132,16 @@ final class Call {
         String path = path(id);
         String timeout = "?timeout_s=" + pace.timeoutS;
         Query query = operation.query();
-        Actual actual = operation.actual();
         if (query != null) {
             return new HttpRequest("PUT", path + timeout, Json.bytes(query));
         } else if (operation.op() == Op.GET) {
             return HttpRequest.get(path + timeout);
         }
         String action = "/" + operation.op().name().toLowerCase(Locale.ROOT);
-        return new HttpRequest(
-                "POST", path + action + timeout, actual == null ? new byte[0] : Json.bytes(Map.of("actual", actual)));
+        byte[] body = operation.actual() == null && operation.holder() == null
+                ? new byte[0]
+                : Json.bytes(new Ending(operation.actual(), operation.holder()));
+        return new HttpRequest("POST", path + action + timeout, body);
     }
 
     private static String path(String id) {

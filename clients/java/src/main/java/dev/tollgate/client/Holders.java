@@ -87,7 +87,7 @@ final class Holders {
     }
 
     Handout resumeShared(String id) {
-        Call renew = Call.about(Op.RENEW, id, null);
+        Call renew = Call.about(Op.RENEW, id);
         return start(
                 handout(decided -> {}),
                 renew,
@@ -167,7 +167,7 @@ final class Holders {
         if (!reservation.kept() || reservation.remaining().toMillis() > query.leaseS() * 500) {
             return CompletableFuture.completedFuture(reservation);
         }
-        Call renew = Call.about(Op.RENEW, query.id(), null);
+        Call renew = Call.about(Op.RENEW, query.id());
         return dispatcher
                 .ask(renew)
                 .thenApply(reply -> new Reservation(client, holder, reply.anyRecord(), renew.sentUs));
@@ -196,7 +196,7 @@ final class Holders {
         loop.after(Math.max(LeaseKeeper.LEAST_GAP_US, (long) (gapS * 1e6)), () -> {
             // The earlier holder may still be running, so a caller that has left leaves the lease to expire.
             if (!handout.isDone()) {
-                Call renew = Call.about(Op.RENEW, record.id(), null);
+                Call renew = Call.about(Op.RENEW, record.id());
                 var unused = dispatcher
                         .ask(renew)
                         .thenAccept(reply -> waitOut(holder, reply.anyRecord(), renew, handout, alone))

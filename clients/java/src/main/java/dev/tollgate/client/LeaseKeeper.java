@@ -61,7 +61,7 @@ final class LeaseKeeper {
             return;
         }
         long promisedUntilUs = reservation.promisedUntilUs();
-        Call call = Call.about(Op.RENEW, reservation.id(), null);
+        Call call = Call.about(Op.RENEW, reservation.id());
         alarms.by(promisedUntilUs, () -> {
             if (reservation.promisedUntilUs() == promisedUntilUs) {
                 reservation.lose(Reservation.TOO_LATE);

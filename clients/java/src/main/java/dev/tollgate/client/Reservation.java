@@ -2,6 +2,7 @@ package dev.tollgate.client;
 
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
 public final class Reservation implements AutoCloseable {
     static final String TOO_LATE = "The lease could not be renewed in time.";
+    private static final String RESUMED = "Another holder has resumed the query.";
 
     private final TollgateClient client;
 
@@ -129,17 +131,17 @@ public final class Reservation implements AutoCloseable {
             lose(TOO_LATE);
         }
         boolean wasKept = kept();
-        return end(() -> client.complete(id(), actual)).thenApply(latest -> {
+        return end(() -> client.endAs(holder, Op.COMPLETE, id(), actual)).thenApply(latest -> {
             Lease lease = latest.lease();
             if (wasKept && lease != null && lease.state() != Lease.State.COMPLETED) {
-                lost.complete(ended(lease));
+                lost.complete(own ? ended(lease) : RESUMED);
             }
             return latest;
         });
     }
 
     public CompletableFuture<QueryRecord> cancel() {
-        return end(() -> client.cancel(id()));
+        return end(() -> client.endAs(holder, Op.CANCEL, id(), null));
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
@@ -185,7 +187,7 @@ public final class Reservation implements AutoCloseable {
         record = latest;
         if (isResumedByAnother(latest)) {
             own = false;
-            lose("Another holder has resumed the query.");
+            lose(RESUMED);
         } else if (latest.held()) {
             extendPromise(latest, askedUs);
             if (!before.equals(down())) {
@@ -246,7 +248,11 @@ public final class Reservation implements AutoCloseable {
                     own = latest == null || !isResumedByAnother(latest);
                     return own ? ending.get() : CompletableFuture.completedFuture(latest);
                 });
-        return client.holders.beforeClosing(ended.thenApply(latest -> record = latest));
+        return client.holders.beforeClosing(ended.thenApply(latest -> {
+            own = !isResumedByAnother(latest);
+            record = latest;
+            return latest;
+        }));
     }
 
     private boolean isResumedByAnother(QueryRecord latest) {

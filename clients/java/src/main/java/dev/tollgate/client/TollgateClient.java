@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the thread that also renews the leases, so whatever blocks belongs in a stage with an executor of its own.
  */
 public final class TollgateClient implements AutoCloseable {
+    /** Nobody can resume a query under a name with a space. */
+    private static final String NO_NAME = "no name";
+
     private static final int EVENTS_PER_PAGE = 5000;
 
     /** After this a release is left to the lease's expiry, so that an outage does not hold up a program's end. */
@@ -106,7 +109,7 @@ public final class TollgateClient implements AutoCloseable {
 
     public CompletableFuture<Lookup> get(String id) {
         return dispatcher
-                .ask(Call.about(Op.GET, id, null))
+                .ask(Call.about(Op.GET, id))
                 .thenApply(reply -> reply.status() == 404 || reply.status() == 202
                         ? new Lookup(null, reply.status() == 202)
                         : new Lookup(reply.body(QueryRecord.class), false));
@@ -114,15 +117,28 @@ public final class TollgateClient implements AutoCloseable {
 
     /** If the lease has ended, the record says so. */
     public CompletableFuture<QueryRecord> renew(String id) {
-        return dispatcher.ask(Call.about(Op.RENEW, id, null)).thenApply(Reply::anyRecord);
+        return dispatcher.ask(Call.about(Op.RENEW, id)).thenApply(Reply::anyRecord);
     }
 
     public CompletableFuture<QueryRecord> complete(String id, @Nullable Actual actual) {
-        return dispatcher.ask(Call.about(Op.COMPLETE, id, actual)).thenApply(Reply::anyRecord);
+        return end(Op.COMPLETE, id, actual);
     }
 
     public CompletableFuture<QueryRecord> cancel(String id) {
-        return dispatcher.ask(Call.about(Op.CANCEL, id, null)).thenApply(Reply::anyRecord);
+        return end(Op.CANCEL, id, null);
+    }
+
+    /** Ends nothing that another holder has resumed, however late it arrives. The name is null for a shared query. */
+    CompletableFuture<QueryRecord> endAs(@Nullable String holder, Op op, String id, @Nullable Actual actual) {
+        return dispatcher
+                .ask(Call.ending(op, id, actual, holder == null ? NO_NAME : holder))
+                .thenCompose(reply -> reply.knowsNoHolders()
+                        ? end(op, id, actual)
+                        : CompletableFuture.completedFuture(reply.anyRecord()));
+    }
+
+    private CompletableFuture<QueryRecord> end(Op op, String id, @Nullable Actual actual) {
+        return dispatcher.ask(Call.ending(op, id, actual, null)).thenApply(Reply::anyRecord);
     }
 
     /** What would be decided now. Nothing is recorded or reserved. */

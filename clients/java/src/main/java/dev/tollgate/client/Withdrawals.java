@@ -1,5 +1,6 @@
 package dev.tollgate.client;
 
+import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -117,7 +118,8 @@ final class Withdrawals {
     }
 
     private CompletableFuture<Boolean> cancel(Query query) {
-        return client.cancel(query.id()).thenApply(record -> true);
+        return client.endAs(query.labels().get(Holder.LABEL), Op.CANCEL, query.id(), null)
+                .thenApply(record -> true);
     }
 
     /** Whether the ID waits or is held for this submit, and not for another holder's. */

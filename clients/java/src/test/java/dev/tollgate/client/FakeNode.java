@@ -43,6 +43,10 @@ final class FakeNode {
     final Map<String, JsonNode> queries = new HashMap<>();
 
     final Map<String, String> resumedBy = new HashMap<>();
+
+    /** The holder that each completion and cancellation named, or an empty string. */
+    final List<String> endedBy = Collections.synchronizedList(new ArrayList<>());
+
     volatile BiFunction<String, String, Future<Answer>> script = (op, id) -> held(id, 30);
     volatile Supplier<Future<Answer>> health = () -> problem(200, 0);
     volatile boolean paused;
@@ -115,6 +119,13 @@ final class FakeNode {
                         Json.parseReply(request.body(), JsonNode.class)
                                 .get("holder")
                                 .asText());
+            } else if (op.matches("complete|cancel")) {
+                endedBy.add(
+                        request.body().length == 0
+                                ? ""
+                                : Json.parseReply(request.body(), JsonNode.class)
+                                        .path("holder")
+                                        .asText());
             }
             respond(responder, ask(op, path[3]));
         }

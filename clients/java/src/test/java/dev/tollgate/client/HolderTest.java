@@ -13,10 +13,13 @@ import dev.tollgate.model.Reasons;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No lease outlives its holder, no loss is hidden, and there is one holder at a time. */
 class HolderTest extends ClientRig {
@@ -198,6 +201,46 @@ class HolderTest extends ClientRig {
         reservation.close();
         assertThat(reservation.lost()).isDone();
         assertThat(first.endings()).isEmpty();
+    }
+
+    @Test
+    void anEndingNamesItsHolderAndTellsOfAResume() {
+        Reservation completed = client().blocking().reserve(query("q"));
+        Reservation cancelled = client().blocking().reserve(query("r"));
+        first.script = (op, id) -> resumed(id, "later", 20);
+        completed.close();
+        loop.await(cancelled.cancel());
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"), firstHolderOf("r"));
+        assertThat(completed.lost().getNow("")).contains("resumed");
+        assertThat(cancelled.heldByAnother()).isTrue();
+    }
+
+    @Test
+    void aSharedReservationEndsNothingThatWasResumedEither() {
+        Reservation shared = loop.await(client().reserveShared(query("q")));
+        first.script = (op, id) -> resumed(id, "later", 20);
+        loop.await(shared.cancel());
+        assertThat(first.endedBy).containsExactly("no name");
+        assertThat(shared.heldByAnother()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "COMPLETED, 'holder: is not a known field. Check its spelling against: actual.'",
+        "CANCELLED, 'This path takes no body, and would ignore this one. Send none.'"
+    })
+    void aNodeThatKnowsNoHoldersIsAskedAgainWithoutOne(Lease.State state, String detail) {
+        Reservation reservation = client().blocking().reserve(query("q"));
+        first.script = (op, id) -> first.endedBy.size() > 1
+                ? FakeNode.record(200, id, new Lease(state, 0))
+                : Future.succeededFuture(new FakeNode.Answer(400, Map.of("detail", detail), 0));
+        loop.await(state == Lease.State.COMPLETED ? reservation.complete(null) : reservation.cancel());
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"), "");
+        assertThat(reservation.lost()).isNotDone();
+    }
+
+    private String firstHolderOf(String id) {
+        return first.queries.get(id).at("/labels/tollgate.holder").asText();
     }
 
     /** Only a cancellation is answered. */

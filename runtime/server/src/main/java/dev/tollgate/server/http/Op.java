@@ -15,7 +15,8 @@ record Op(
         Exchange.Op op,
         String id,
         @Nullable Query query,
-        @Nullable Actual actual) {
+        @Nullable Actual actual,
+        @Nullable String holder) {
 
     Op {
         if (op == null) {
@@ -26,6 +27,13 @@ record Op(
         }
         if (actual != null && op != Exchange.Op.COMPLETE) {
             throw new InvalidInputException("actual", "goes with the op 'complete'. Remove it.");
+        }
+        if (holder != null && op != Exchange.Op.COMPLETE && op != Exchange.Op.CANCEL) {
+            throw new InvalidInputException("holder", "goes with the ops 'complete' and 'cancel'. Remove it.");
+        }
+        if (holder != null && holder.length() > Query.MAX_TEXT) {
+            throw new InvalidInputException(
+                    "holder", "is over " + Query.MAX_TEXT + " characters, which no holder's name is.");
         }
         if (query != null && id != null && !id.equals(query.id())) {
             throw new InvalidInputException(
@@ -45,8 +53,8 @@ record Op(
             case SUBMIT -> new Request.Submit(caller.claim(Objects.requireNonNull(query)), deadline.remainingMs());
             case GET -> new Request.Get(id);
             case RENEW -> new Request.Renew(id);
-            case COMPLETE -> new Request.Complete(id, actual);
-            case CANCEL -> new Request.Cancel(id);
+            case COMPLETE -> new Request.Complete(id, actual, holder);
+            case CANCEL -> new Request.Cancel(id, holder);
         };
     }
 }

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** Submitting, reading, renewing and ending queries. */
 final class QueryEndpoints {
     /** The body of a completion. */
-    record Completion(@Nullable Actual actual) {}
+    record Completion(@Nullable Actual actual, @Nullable String holder) {}
+
+    /** The body of a cancellation. */
+    record Cancellation(@Nullable String holder) {}
 
     /** The body of a resumption. */
     record Resumption(String holder) {
@@ -63,7 +66,7 @@ final class QueryEndpoints {
                 endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
                 endpoint("POST", "/v1/queries/{id}/resume", this::resume),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
-                endpoint("POST", "/v1/queries/{id}/cancel", exchange -> runBare(exchange, CANCEL)),
+                endpoint("POST", "/v1/queries/{id}/cancel", this::cancel),
                 endpoint("POST", "/v1/quote", this::quote),
                 new Endpoint(
                         "POST",
@@ -130,19 +133,28 @@ final class QueryEndpoints {
     }
 
     private void submit(HttpExchange exchange) {
-        run(exchange, SUBMIT, query(exchange.body(), QueryId.check(exchange.variable())), null);
+        String id = QueryId.check(exchange.variable());
+        run(exchange, new Op(SUBMIT, id, query(exchange.body(), id), null, null));
     }
 
     private void runBare(HttpExchange exchange, dev.tollgate.model.Exchange.Op kind) {
         exchange.checkNoBody();
-        run(exchange, kind, null, null);
+        run(exchange, new Op(kind, exchange.variable(), null, null, null));
     }
 
     private void complete(HttpExchange exchange) {
+        Completion body = optionalBody(exchange, Completion.class);
+        run(exchange, new Op(COMPLETE, exchange.variable(), null, body.actual(), body.holder()));
+    }
+
+    private void cancel(HttpExchange exchange) {
+        Cancellation body = optionalBody(exchange, Cancellation.class);
+        run(exchange, new Op(CANCEL, exchange.variable(), null, null, body.holder()));
+    }
+
+    private static <T> T optionalBody(HttpExchange exchange, Class<T> type) {
         boolean empty = new String(exchange.body(), StandardCharsets.UTF_8).isBlank();
-        Actual actual =
-                empty ? null : Json.parse(exchange.body(), Completion.class).actual();
-        run(exchange, COMPLETE, null, actual);
+        return Json.parse(empty ? "{}".getBytes(StandardCharsets.UTF_8) : exchange.body(), type);
     }
 
     /** A leader of the last release could not read the request. */
@@ -166,12 +178,7 @@ final class QueryEndpoints {
         askHome(query.id(), request, exchange.deadline(), exchange::respond);
     }
 
-    private void run(
-            HttpExchange exchange,
-            dev.tollgate.model.Exchange.Op kind,
-            @Nullable Query query,
-            @Nullable Actual actual) {
-        Op op = new Op(kind, exchange.variable(), query, actual);
+    private void run(HttpExchange exchange, Op op) {
         run(
                 op,
                 exchange.caller(),
