@@ -30,7 +30,7 @@ public final class NodeCertificates {
         return name(certificate).matches(NODE_NAME);
     }
 
-    private static String name(X509Certificate certificate) {
+    static String name(X509Certificate certificate) {
         Matcher subject =
                 COMMON_NAME.matcher(certificate.getSubjectX500Principal().getName());
         return subject.find() ? subject.group(1) : "";

@@ -12,12 +12,21 @@ import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The certificates that are no longer trusted. Their file lies beside the authority's, and lists their SHA-256s. */
-public record Revocations(Set<String> sha256) {
+/**
+ * The certificates that are no longer trusted. Their file lies beside the authority's.
+ *
+ * @param sha256 of single certificates
+ * @param validFromBefore by node, in seconds since 1970: its certificates whose validity began earlier. A renewal
+ *     leaves the old one valid, and no list of those is kept.
+ */
+public record Revocations(Set<String> sha256, Map<String, Long> validFromBefore) {
     public static final String FILE = "revoked.json";
 
     public Revocations {
@@ -25,27 +34,46 @@ public record Revocations(Set<String> sha256) {
         if (!sha256.stream().allMatch(hash -> hash.matches("[0-9a-f]{64}"))) {
             throw new InvalidInputException("sha256", "has an entry that is not 64 of 0-9 and a-f. Correct it.");
         }
+        validFromBefore = new TreeMap<>(validFromBefore == null ? Map.of() : validFromBefore);
+        Fields.noNulls("valid_from_before", validFromBefore.values());
     }
 
     /** No file is an empty list. */
     public static Revocations read(Path file) throws IOException {
-        return Files.notExists(file) ? new Revocations(Set.of()) : Documents.read(file, Revocations.class);
+        return Files.notExists(file) ? new Revocations(Set.of(), Map.of()) : Documents.read(file, Revocations.class);
     }
 
-    public Revocations with(Path certificate) throws IOException, GeneralSecurityException {
-        Set<String> more = new TreeSet<>(sha256);
-        try (InputStream pem = Files.newInputStream(certificate)) {
-            more.add(hash(
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem)));
+    /** Adds the certificate, and its node's earlier ones. One whose validity begins at {@code spared} or later stays good. */
+    public Revocations with(Path file, Instant spared) throws IOException, GeneralSecurityException {
+        X509Certificate certificate;
+        try (InputStream pem = Files.newInputStream(file)) {
+            certificate =
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
         }
-        return new Revocations(more);
+        Set<String> hashes = new TreeSet<>(sha256);
+        hashes.add(hash(certificate));
+        Instant before = Instant.ofEpochSecond(Math.min(validFrom(certificate), spared.getEpochSecond()));
+        return new Revocations(hashes, validFromBefore).withAllOf(NodeCertificates.name(certificate), before);
+    }
+
+    /** Adds every certificate of the node whose validity began before that time. */
+    public Revocations withAllOf(String node, Instant before) {
+        Map<String, Long> more = new TreeMap<>(validFromBefore);
+        more.merge(node, before.getEpochSecond(), Math::max);
+        return new Revocations(sha256, more);
     }
 
     void check(X509Certificate certificate) throws CertificateException {
-        if (sha256.contains(hash(certificate))) {
+        if (sha256.contains(hash(certificate))
+                || validFrom(certificate)
+                        < validFromBefore.getOrDefault(NodeCertificates.name(certificate), Long.MIN_VALUE)) {
             throw new CertificateException(
                     "the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
         }
+    }
+
+    private static long validFrom(X509Certificate certificate) {
+        return certificate.getNotBefore().toInstant().getEpochSecond();
     }
 
     private static String hash(X509Certificate certificate) throws CertificateException {

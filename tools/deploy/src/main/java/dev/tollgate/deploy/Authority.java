@@ -69,7 +69,7 @@ public final class Authority {
     public static Authority create() throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
         X500Name name = commonName("Tollgate authority " + serialNumber().toString(36));
-        X509v3CertificateBuilder draft = draft(name, name, keys, AUTHORITY_LIFE)
+        X509v3CertificateBuilder draft = draft(name, name, keys, Instant.now(), AUTHORITY_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         return new Authority(sign(draft, keys.getPrivate()), keys.getPrivate());
@@ -80,7 +80,8 @@ public final class Authority {
         PrivateKey key = readKey(keyFile);
         for (X509CertificateHolder candidate : readPem(certificates, X509CertificateHolder.class)) {
             Authority authority = new Authority(candidate, key);
-            if (authority.issued(sign(draft(candidate.getSubject(), commonName("trial"), newKeys(), NODE_LIFE), key))) {
+            if (authority.issued(sign(
+                    draft(candidate.getSubject(), commonName("trial"), newKeys(), Instant.now(), NODE_LIFE), key))) {
                 return authority;
             }
         }
@@ -112,11 +113,15 @@ public final class Authority {
 
     /** A new key, and a certificate with which the node both serves and calls at these names or addresses. */
     public Identity issue(String node, Collection<String> hosts) throws IOException, GeneralSecurityException {
+        return issue(node, hosts, Instant.now());
+    }
+
+    Identity issue(String node, Collection<String> hosts, Instant now) throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         GeneralNames names =
                 new GeneralNames(hosts.stream().map(Authority::alternativeName).toArray(GeneralName[]::new));
-        X509v3CertificateBuilder draft = draft(certificate.getSubject(), commonName(node), keys, NODE_LIFE)
+        X509v3CertificateBuilder draft = draft(certificate.getSubject(), commonName(node), keys, now, NODE_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -139,10 +144,15 @@ public final class Authority {
                 && hosts.stream().map(Authority::alternativeName).allMatch(List.of(names.getNames())::contains);
     }
 
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys, Duration life)
+    static Instant validFrom(Instant issued) {
+        return issued.minus(CLOCK_ERROR);
+    }
+
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, X500Name subject, KeyPair keys, Instant now, Duration life)
             throws IOException, GeneralSecurityException {
-        Date from = Date.from(Instant.now().minus(CLOCK_ERROR));
-        Date until = Date.from(Instant.now().plus(life));
+        Date from = Date.from(validFrom(now));
+        Date until = Date.from(now.plus(life));
         return new JcaX509v3CertificateBuilder(issuer, serialNumber(), from, until, subject, keys.getPublic())
                 .addExtension(
                         Extension.subjectKeyIdentifier,

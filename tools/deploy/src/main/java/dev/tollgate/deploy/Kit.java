@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's folder: the cluster's secrets, and under {@code hosts/} all that each machine needs. */
@@ -99,9 +101,10 @@ public final class Kit {
                 before == null ? found(root, order) : amend(joining == null ? before : before.joining(joining), order);
         Kit kit = new Kit(root);
         HostDigests announced = kit.announced(before == null);
-        kit.removeAllBut(deployment);
-        kit.writeAll(deployment, before == null);
         List<Seat> old = before == null ? List.of() : before.seats();
+        kit.removeAllBut(deployment);
+        kit.revokeVanished(without(old, without(old, deployment.seats())));
+        kit.writeAll(deployment, before == null);
         List<Seat> toStop = new ArrayList<>(without(old, deployment.seats()));
         List<Seat> toStart = new ArrayList<>(without(deployment.seats(), old));
         List<Seat> founders = toStart.stream()
@@ -275,7 +278,18 @@ public final class Kit {
     private void revoke(Path certificate) throws IOException, GeneralSecurityException {
         if (Files.exists(certificate)) {
             Path list = root.resolve(Revocations.FILE);
-            putJson(list, Revocations.read(list).with(certificate));
+            putJson(list, Revocations.read(list).with(certificate, Authority.validFrom(Instant.now())));
+        }
+    }
+
+    /** For a node whose certificate was deleted along with its key, only the name and the date are left to go by. */
+    private void revokeVanished(List<Seat> kept) throws IOException {
+        for (Seat seat : kept) {
+            if (Stream.of(".key", ".pem")
+                    .allMatch(kind -> Files.notExists(folderOf(seat).resolve(seat.name() + kind)))) {
+                Path list = root.resolve(Revocations.FILE);
+                putJson(list, Revocations.read(list).withAllOf(seat.name(), Authority.validFrom(Instant.now())));
+            }
         }
     }
 

@@ -21,6 +21,7 @@ import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
+import dev.tollgate.transport.Revocations;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -350,6 +352,54 @@ class KitTest {
                         .hasMessageContaining("revoked");
             }
         }
+    }
+
+    @Test
+    void soAreTheirCertificatesFromBeforeARenewal() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        Authority authority = Authority.read(out.resolve("authority.pem"), out.resolve("authority.key"));
+        Instant longAgo = Instant.now().minus(Duration.ofDays(400));
+        for (String node : List.of("a-agent-1", "b-agent-1", "c-agent-1")) {
+            Files.writeString(
+                    out.resolve(node + ".pem"),
+                    authority.issue(node, List.of("192.0.2.1"), longAgo).certificate());
+        }
+        sites.put("b", List.of("192.0.2.2"));
+        Files.delete(out.resolve("hosts/2001:db8::1/c-agent-1.key"));
+        write("a", "b", "c");
+        try (Tls tls = new Tls(config(seat).security())) {
+            for (String good : List.of("../a-agent-1", "192.0.2.2/b-agent-1", "2001:db8::1/c-agent-1")) {
+                tls.trustManager().checkClientTrusted(chain(good), "EC");
+            }
+            for (String old : List.of("../b-agent-1", "../c-agent-1")) {
+                assertThatThrownBy(() -> tls.trustManager().checkClientTrusted(chain(old), "EC"))
+                        .hasMessageContaining("revoked");
+            }
+        }
+    }
+
+    @Test
+    void soIsOneThatWasDeletedWithItsKey() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        Authority authority = Authority.read(out.resolve("authority.pem"), out.resolve("authority.key"));
+        Instant earlier = Instant.now().minus(Duration.ofMinutes(1));
+        Files.writeString(
+                out.resolve("lost.pem"),
+                authority.issue("c-agent-1", List.of("192.0.2.1"), earlier).certificate());
+        Files.delete(out.resolve("hosts/2001:db8::1/c-agent-1.key"));
+        Files.delete(out.resolve("hosts/2001:db8::1/c-agent-1.pem"));
+        write("a", "b", "c");
+        try (Tls tls = new Tls(config(seat).security())) {
+            tls.trustManager().checkClientTrusted(chain("2001:db8::1/c-agent-1"), "EC");
+            assertThatThrownBy(() -> tls.trustManager().checkClientTrusted(chain("../lost"), "EC"))
+                    .hasMessageContaining("revoked");
+        }
+    }
+
+    @Test
+    void aListOfRevocationsNeedsOnlyItsHashes() throws Exception {
+        Path list = Files.writeString(Files.createDirectories(out).resolve("revoked.json"), "{\"sha256\": []}");
+        assertThat(Revocations.read(list).validFromBefore()).isEmpty();
     }
 
     @Test
