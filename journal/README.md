@@ -50,7 +50,6 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Holding Spark's tasks to a site, whatever else Spark is told](spark-scheduling.md)
 - [Reserving a Spark statement by stages](spark-stages.md)
 - [Files that Spark opens without a plan](spark-unplanned-reads.md)
-- [Tests that became weaker, and leads not followed](review-leads.md)
 - [The relay](relay.md)
 - [Broken reads](relay-broken-reads.md)
 - [Telling an operator what is wrong, and what happened](activity.md)

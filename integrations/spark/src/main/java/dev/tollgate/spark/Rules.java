@@ -1,5 +1,7 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.plan.Listing;
+import dev.tollgate.spark.plan.Summaries;
 import dev.tollgate.spark.write.DroppedTable;
 import java.util.List;
 import org.apache.spark.sql.SparkSessionExtensions;
@@ -26,7 +28,14 @@ final class Rules {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
                 SWITCHED_OFF.forEach(key -> session.conf().set(key, false));
+                Summaries.noteWritten(plan);
                 return plan;
+            }
+        });
+        extensions.injectHintResolutionRule(session -> new Rule<LogicalPlan>() {
+            @Override
+            public LogicalPlan apply(LogicalPlan plan) {
+                return Listing.keepingPatterns(plan);
             }
         });
         extensions.injectCheckRule(session -> plan -> {

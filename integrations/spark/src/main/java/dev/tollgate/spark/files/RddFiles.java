@@ -2,6 +2,7 @@ package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.PinnedRdd;
+import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.settings.Settings;
@@ -11,12 +12,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapred.FileInputFormat;
+import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.lib.input.CombineFileSplit;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.spark.Partition;
 import org.apache.spark.rdd.HadoopPartition;
+import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.NewHadoopPartition;
+import org.apache.spark.rdd.NewHadoopRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 
@@ -34,6 +40,7 @@ record RddFiles(Settings settings) {
                 Stream.of(source.rdd().partitions())
                         .flatMap(partition -> files(partition, source.placed()))
                         .forEach(this::check);
+                patterns(source.rdd()).forEach(settings.folders()::checkMatchesKeptAtHome);
                 boolean placed = source.placed() || source.rdd() instanceof PinnedRdd;
                 Scala.list(source.rdd().dependencies()).forEach(parent -> left.push(new Source(parent.rdd(), placed)));
             }
@@ -47,6 +54,16 @@ record RddFiles(Settings settings) {
                     + ". Read them with SQL or a DataFrame, and give the schema.");
         }
         settings.folders().checkKeptAtHome(file);
+    }
+
+    /** Its partitions have only the files that the driver saw when they were first asked for. */
+    private static Stream<Path> patterns(RDD<?> rdd) {
+        Configuration conf = rdd instanceof HadoopRDD<?, ?> old
+                ? old.getJobConf()
+                : rdd instanceof NewHadoopRDD<?, ?> current ? current.getConf() : null;
+        return conf == null
+                ? Stream.empty()
+                : Stream.of(FileInputFormat.getInputPaths(new JobConf(conf))).map(path -> Plans.qualified(path, conf));
     }
 
     /** A statement's own scans were checked when it was cut. An RDD that it reads was not. */

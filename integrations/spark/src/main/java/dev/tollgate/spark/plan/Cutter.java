@@ -268,7 +268,7 @@ public final class Cutter {
 
     private static Residency after(SparkPlan step, Stream<Residency> inputs) {
         Residency all = Residency.all(inputs);
-        return Steps.summarizes(step) ? all.ofAggregates() : all;
+        return Summaries.areMadeBy(step) ? all.ofAggregates() : all;
     }
 
     private Scan scan(SparkPlan step) {

@@ -6,7 +6,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.GlobExpander;
+import org.apache.hadoop.fs.GlobPattern;
 import org.apache.hadoop.fs.Path;
 
 /** Every folder that may be read or written, as a driver at {@code home} sees them. */
@@ -53,7 +59,7 @@ public record Folders(List<Folder> all, String home) {
     /** Refuses to change files that are not this site's alone. Another copy would keep the old ones. */
     public void checkChange(Path table) {
         for (Folder folder : around(table)) {
-            if (!folder.sites().equals(List.of(home))) {
+            if (isAbroad(folder)) {
                 throw new PlacementException(folder.path() + " is kept at " + folder.sites()
                         + ", and Tollgate lets this driver change only folders that are kept at " + home + " alone.");
             }
@@ -69,15 +75,49 @@ public record Folders(List<Folder> all, String home) {
         }
     }
 
-    /** The driver lists every table's files. Spark would take a folder that it cannot see for one without rows. */
-    void checkVisible(Path table, List<Folder> seen, Configuration conf) {
-        for (Folder folder : around(table)) {
-            if (!folder.sites().contains(home) && !seen.contains(folder) && !hasFiles(folder, conf)) {
-                throw new PlacementException("The driver sees nothing in " + folder.path() + ", which is kept at "
-                        + folder.sites() + ", so the result could lack its rows. Mount it at " + home
-                        + " too. If it is truly empty, put a file named _SUCCESS in it.");
-            }
+    /** Refuses an RDD of all that a pattern matches, if that could be in a folder that the driver's site lacks, seen or not. */
+    public void checkMatchesKeptAtHome(Path pattern) {
+        List<String> alternatives = Failable.get(() -> GlobExpander.expand(Folder.normal(pattern)));
+        for (String alternative : alternatives) {
+            all.stream()
+                    .filter(folder -> !folder.sites().contains(home) && mayOverlap(alternative, folder))
+                    // A folder inside it may have all the matches.
+                    .filter(folder -> enclosing(new Path(alternative))
+                            .filter(inner -> inner.path().startsWith(folder.path()) && !inner.equals(folder))
+                            .isEmpty())
+                    .forEach(folder -> checkKeptAtHome(new Path(folder.path())));
         }
+    }
+
+    /** For a command that notes which partitions it finds. */
+    public void checkVisible(Stream<Path> table, Configuration conf) {
+        table.flatMap(this::abroadAround).distinct().forEach(folder -> checkVisible(folder, conf));
+    }
+
+    /** The driver lists every table's files. Spark would take a folder that it cannot see for one without rows. */
+    void checkVisible(Folder folder, Configuration conf) {
+        if (!hasFiles(folder, conf)) {
+            throw new PlacementException("The driver sees nothing in " + folder.path() + ", which is kept at "
+                    + folder.sites() + ", so the result could lack its rows. Mount it at " + home
+                    + " too. If it is truly empty, put a file named _SUCCESS in it.");
+        }
+    }
+
+    /** Whether another site has a copy, which may hold what the driver does not see. */
+    boolean isAbroad(Folder folder) {
+        return !folder.sites().equals(List.of(home));
+    }
+
+    Stream<Folder> abroadAround(Path table) {
+        return around(table).stream().filter(this::isAbroad);
+    }
+
+    /** Whether their names agree as far as both go. */
+    private static boolean mayOverlap(String pattern, Folder folder) {
+        String[] wanted = StringUtils.split(pattern, '/');
+        String[] names = StringUtils.split(folder.path(), '/');
+        return IntStream.range(0, Math.min(wanted.length, names.length))
+                .allMatch(i -> wanted[i].equals(names[i]) || new GlobPattern(wanted[i]).matches(names[i]));
     }
 
     /** The table's own folder, and those of its partitions. */

@@ -102,7 +102,7 @@ public final class Plans {
                         .toList();
     }
 
-    private static Stream<Expression> parts(Expression expression) {
+    static Stream<Expression> parts(Expression expression) {
         return Stream.concat(
                 Stream.of(expression),
                 Scala.list(expression.children()).stream().flatMap(Plans::parts));

@@ -1,14 +1,11 @@
 package dev.tollgate.spark.plan;
 
-import dev.tollgate.spark.PlacementException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -82,7 +79,8 @@ public final class Scan {
                     .add(file);
         }
         byFolder.forEach((folder, own) -> shards.add(new Shard(this, folder, own)));
-        checkVisible(folders, List.copyOf(byFolder.keySet()));
+        new Listing(step, folders)
+                .check(files.stream().map(file -> file.status().getPath()).toList(), byFolder.keySet());
     }
 
     /** The table that a path or pattern is part of: all before its first wildcard or partition. */
@@ -141,23 +139,5 @@ public final class Scan {
                 step.dataFilters(),
                 step.tableIdentifier(),
                 true);
-    }
-
-    /** The root paths are only those that the listing found. The option has the table's own, or the user's pattern. */
-    private void checkVisible(Folders folders, List<Folder> seen) {
-        HadoopFsRelation relation = step.relation();
-        Configuration conf = relation.sparkSession().sparkContext().hadoopConfiguration();
-        Stream<Path> given = Scala.list(relation.options().get("path").toList()).stream()
-                .map(path -> Plans.qualified(new Path(path), conf));
-        try {
-            Stream.concat(given, Scala.list(relation.location().rootPaths()).stream())
-                    .map(Scan::tableOf)
-                    .distinct()
-                    .forEach(table -> folders.checkVisible(table, seen, conf));
-        } catch (PlacementException refusal) {
-            // Spark would keep the short listing after the folder has come back.
-            relation.location().refresh();
-            throw refusal;
-        }
     }
 }

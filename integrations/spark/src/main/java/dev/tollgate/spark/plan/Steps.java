@@ -1,7 +1,6 @@
 package dev.tollgate.spark.plan;
 
 import dev.tollgate.spark.PlacementException;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -9,16 +8,6 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
-import org.apache.spark.sql.catalyst.expressions.aggregate.Average;
-import org.apache.spark.sql.catalyst.expressions.aggregate.CentralMomentAgg;
-import org.apache.spark.sql.catalyst.expressions.aggregate.Count;
-import org.apache.spark.sql.catalyst.expressions.aggregate.Covariance;
-import org.apache.spark.sql.catalyst.expressions.aggregate.HyperLogLogPlusPlus;
-import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
-import org.apache.spark.sql.catalyst.expressions.aggregate.Min;
-import org.apache.spark.sql.catalyst.expressions.aggregate.PearsonCorrelation;
-import org.apache.spark.sql.catalyst.expressions.aggregate.Sum;
 import org.apache.spark.sql.catalyst.optimizer.BuildRight$;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
@@ -56,7 +45,6 @@ import org.apache.spark.sql.execution.SortExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.TakeOrderedAndProjectExec;
 import org.apache.spark.sql.execution.UnionExec;
-import org.apache.spark.sql.execution.aggregate.BaseAggregateExec;
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec;
 import org.apache.spark.sql.execution.aggregate.ObjectHashAggregateExec;
 import org.apache.spark.sql.execution.aggregate.SortAggregateExec;
@@ -144,25 +132,13 @@ public final class Steps {
             ExternalRDDScanExec.class,
             CollectMetricsExec.class);
 
-    /** These keep a few numbers for a group. Others, such as collect_list and percentile, keep its values. */
-    private static final List<Class<?>> SUMMARIES = List.of(
-            Count.class,
-            Sum.class,
-            Average.class,
-            Min.class,
-            Max.class,
-            CentralMomentAgg.class,
-            Covariance.class,
-            PearsonCorrelation.class,
-            HyperLogLogPlusPlus.class);
-
     private static final Set<Class<?>> KNOWN = Stream.of(ON_EACH_SHARD, AT_ANY_SITE, BESIDE_THE_DRIVER)
             .flatMap(Set::stream)
             .collect(Collectors.toSet());
 
     private Steps() {}
 
-    private static boolean isKnown(SparkPlan step) {
+    static boolean isKnown(SparkPlan step) {
         return KNOWN.contains(step.getClass());
     }
 
@@ -225,17 +201,6 @@ public final class Steps {
         return step instanceof SortMergeJoinExec
                 || step instanceof ShuffledHashJoinExec
                 || step instanceof CartesianProductExec;
-    }
-
-    /** Whether its rows are group keys and summaries alone. Those of a DISTINCT are the input's own. */
-    static boolean summarizes(SparkPlan step) {
-        List<AggregateExpression> functions = isKnown(step) && step instanceof BaseAggregateExec aggregate
-                ? Scala.list(aggregate.aggregateExpressions())
-                : List.of();
-        return !functions.isEmpty()
-                && functions.stream()
-                        .allMatch(function ->
-                                SUMMARIES.stream().anyMatch(kind -> kind.isInstance(function.aggregateFunction())));
     }
 
     /** Whether it may read its input by a job of its own. */

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.spark.sql.SparkSession;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +35,7 @@ final class Admission {
     /** A cluster whose line is full rejects at once, whatever the wait. */
     private static final Duration BETWEEN_ASKS = Duration.ofMillis(200);
 
-    /** Each try lasts the client's patience, so this is about five minutes. */
-    private static final int TRIES_IN_AN_OUTAGE = 30;
+    private static final Duration BETWEEN_PROBES = Duration.ofSeconds(1);
 
     /** A quote is for the bill alone, so it asks for next to no bandwidth. */
     private static final double QUOTED_S = 86_400;
@@ -42,6 +43,7 @@ final class Admission {
     private final Application application;
     private final Caller caller;
     private final String statementId = UUID.randomUUID().toString();
+    private volatile @Nullable String lastId;
     private int asked;
     private boolean begun;
     private double spentUsd;
@@ -58,7 +60,7 @@ final class Admission {
     /** Makes calls to Tollgate, during which the statement can be cancelled. */
     <T> T await(Supplier<T> calls) {
         try {
-            return Cancellation.during(application.context, () -> throughOutages(calls));
+            return Cancellation.during(application.context, () -> Contact.during(this::probe, BETWEEN_PROBES, calls));
         } catch (TollgateException fault) {
             throw new PlacementException(
                     (fault.status() == 0
@@ -71,21 +73,10 @@ final class Admission {
         }
     }
 
-    /** Between two stages a statement holds nothing, so it can wait for a cluster that is down or too busy to answer. */
-    private <T> T throughOutages(Supplier<T> calls) {
-        for (int tries = 1; ; tries++) {
-            try {
-                return calls.get();
-            } catch (TollgateException fault) {
-                if (fault.status() != 0
-                        || !begun
-                        || tries == TRIES_IN_AN_OUTAGE
-                        || Thread.currentThread().isInterrupted()) {
-                    throw fault;
-                }
-                LOG.warn("Statement {} waits for Tollgate: {}", statementId, fault.getMessage());
-            }
-        }
+    /** Only its cell's leader can answer for a query. */
+    private CompletableFuture<?> probe() {
+        String id = lastId;
+        return id == null ? application.client.topology() : application.client.get(id);
     }
 
     /** Refuses now what a later stage would be refused for its bill. */
@@ -113,6 +104,7 @@ final class Admission {
             LockSupport.parkNanos(BETWEEN_ASKS.toNanos());
         }
         Query query = query(request, request.durationS(), waitS(rejections), spentUsd);
+        lastId = query.id();
         Reservation answer;
         try {
             answer = BlockingClient.await(application.client.reserveShared(query));

@@ -35,12 +35,14 @@ record Lease(Reservation reservation) {
                 + reservation.lost().getNow("Tollgate did not renew it in time."));
     }
 
-    /** Only the first release counts. */
-    void release(boolean completed, Supplier<@Nullable Actual> used) {
+    /** Only the first release counts. False if Tollgate could not be reached. */
+    boolean release(boolean completed, Supplier<@Nullable Actual> used) {
         try {
             BlockingClient.await(completed ? reservation.complete(used.get()) : reservation.cancel());
+            return true;
         } catch (TollgateException fault) {
             LOG.warn("A reservation was not released, and will expire: {}", fault.getMessage());
+            return fault.status() != 0;
         } finally {
             reservation.abandon();
         }

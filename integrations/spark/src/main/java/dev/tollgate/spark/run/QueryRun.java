@@ -98,9 +98,15 @@ final class QueryRun {
     private void release(boolean succeeded, boolean moreFollows) {
         Stage last = stage;
         if (last != null && succeeded && moreFollows) {
-            last.release(true);
+            releaseBeforeNext(last);
         } else if (last != null) {
             application.inBackground(() -> last.release(succeeded));
+        }
+    }
+
+    private static void releaseBeforeNext(Stage ended) {
+        if (!ended.release(true)) {
+            throw new PlacementException("Tollgate cannot be reached, so the rest of the query may not run.");
         }
     }
 
@@ -119,7 +125,7 @@ final class QueryRun {
     private Stage admitNext() {
         if (stage != null) {
             // While it is held the estate is not idle, and prices could send the next stage by a dearer route.
-            stage.release(true);
+            releaseBeforeNext(stage);
         }
         int rejections = 0;
         while (true) {

@@ -95,9 +95,9 @@ final class Stage {
     }
 
     /** Once its cancelled tasks have ended. */
-    void release(boolean completed) {
+    boolean release(boolean completed) {
         slots.values().forEach(Slots::awaitIdle);
-        lease.release(completed, this::actual);
+        return lease.release(completed, this::actual);
     }
 
     private Actual actual() {

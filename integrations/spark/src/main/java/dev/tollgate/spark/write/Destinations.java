@@ -1,11 +1,13 @@
 package dev.tollgate.spark.write;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
@@ -44,6 +46,7 @@ public record Destinations(SparkSession session, Folders folders) {
         FileChanges changes = new FileChanges(session.sessionState().catalog());
         checkChanges(changes.of(command));
         changes.moves(command).forEach(this::checkMove);
+        folders.checkVisible(changes.searched(command).map(path -> Plans.qualified(path, conf())), conf());
         if ((command instanceof DataWritingCommandExec write
                         && !(write.cmd() instanceof InsertIntoHadoopFsRelationCommand))
                 || (command instanceof V2CommandExec && !command.children().isEmpty())) {
@@ -71,9 +74,32 @@ public record Destinations(SparkSession session, Folders folders) {
         }
     }
 
-    /** For a table that is about to be dropped. */
+    /** For a table that is about to be set aside and dropped, so that a new one can take its place. */
     void checkDrop(CatalogTable table) {
-        checkChanges(new FileChanges(session.sessionState().catalog()).dropped(table.identifier()));
+        List<Path> deleted = new FileChanges(session.sessionState().catalog())
+                .dropped(table.identifier())
+                .map(path -> Plans.qualified(path, conf()))
+                .toList();
+        checkChanges(deleted.stream());
+        if (deleted.isEmpty()) {
+            return;
+        }
+        Path location = Plans.qualified(new Path(table.location()), conf());
+        String cannot =
+                "saveAsTable drops " + table.identifier() + " before Tollgate has admitted the query, and its files"
+                        + " cannot be set aside meanwhile. Overwrite it with insertInto or INSERT OVERWRITE. ";
+        for (Path path : deleted) {
+            if (!Folder.normal(path).startsWith(Folder.normal(location))) {
+                throw new PlacementException(cannot + "The partition " + path + " lies outside its folder.");
+            }
+        }
+        Path aside = DroppedTable.besides(location);
+        try {
+            folders.checkChange(aside);
+            checkMove(new FileChanges.Move(location, aside));
+        } catch (PlacementException refusal) {
+            throw new PlacementException(cannot + refusal.getMessage(), refusal);
+        }
     }
 
     /** For a write to plain files, once it is known where its rows came from. A partition can be kept apart from its table. */

@@ -60,7 +60,7 @@ public final class DroppedTable {
         location = new Path(table.location());
         files = location.getFileSystem(session.sparkContext().hadoopConfiguration());
         if (table.tableType().equals(CatalogTableType.MANAGED()) && files.exists(location)) {
-            aside = new Path(location.getParent(), "." + location.getName() + "-dropped-" + UUID.randomUUID());
+            aside = besides(location);
             move(location, aside);
         }
     }
@@ -74,13 +74,13 @@ public final class DroppedTable {
         if (table == null) {
             return;
         }
-        if (isInSaveAsTable()) {
+        if (isDropping()) {
             new Destinations(session, Application.of(session).settings.folders()).checkDrop(table);
         }
         if (WATCHED.add(session.sharedState().externalCatalog())) {
             ExternalCatalogWithListener catalog = session.sharedState().externalCatalog();
             catalog.addListener(event -> {
-                if (event instanceof DropTablePreEvent drop && isInSaveAsTable()) {
+                if (event instanceof DropTablePreEvent drop && isDropping()) {
                     try {
                         PENDING.set(new DroppedTable(session, drop));
                     } catch (IOException fault) {
@@ -101,6 +101,11 @@ public final class DroppedTable {
         return dropped == null ? command : new GuardedExec(dropped::replace, command);
     }
 
+    /** A new name, which Spark's listings skip. */
+    static Path besides(Path location) {
+        return new Path(location.getParent(), "." + location.getName() + "-dropped-" + UUID.randomUUID());
+    }
+
     private static @Nullable CatalogTable tableOf(LogicalPlan plan) {
         if (plan instanceof Project padded) {
             return tableOf(padded.child()); // It has a CHAR column.
@@ -115,9 +120,20 @@ public final class DroppedTable {
     }
 
     private static boolean isInSaveAsTable() {
+        return writersMethods().contains("saveAsTable");
+    }
+
+    /** Once it makes the new table, it looks that up too, and a refusal would come after the write. */
+    private static boolean isDropping() {
+        return writersMethods().indexOf("saveAsTable") == 0;
+    }
+
+    /** Those that this thread is in, from the innermost. */
+    private static List<String> writersMethods() {
         return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("saveAsTable")
-                        && frame.getClassName().equals(DataFrameWriter.class.getName())));
+                .walk(frames -> frames.filter(frame -> frame.getClassName().equals(DataFrameWriter.class.getName()))
+                        .map(StackWalker.StackFrame::getMethodName)
+                        .toList());
     }
 
     private InternalRow[] replace(SparkPlan create) {

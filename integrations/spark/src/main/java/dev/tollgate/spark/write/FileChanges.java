@@ -26,6 +26,7 @@ import org.apache.spark.sql.execution.command.DropDatabaseCommand;
 import org.apache.spark.sql.execution.command.DropTableCommand;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.command.LoadDataCommand;
+import org.apache.spark.sql.execution.command.RepairTableCommand;
 import org.apache.spark.sql.execution.command.RunnableCommand;
 import org.apache.spark.sql.execution.command.TruncateTableCommand;
 import org.apache.spark.sql.execution.datasources.v2.AlterTableExec;
@@ -94,6 +95,13 @@ record FileChanges(SessionCatalog catalog) {
             return locationOf(truncate.table());
         }
         return command instanceof DeleteFromTableExec delete ? locationOf(delete.table()) : Stream.empty();
+    }
+
+    /** The folder in which a command looks for a table's partitions, to add those that it finds and drop the others. */
+    Stream<Path> searched(SparkPlan command) {
+        return command instanceof ExecutedCommandExec run && run.cmd() instanceof RepairTableCommand repair
+                ? table(repair.tableName()).flatMap(this::whole)
+                : Stream.empty();
     }
 
     /** An external table's files outlive it. */

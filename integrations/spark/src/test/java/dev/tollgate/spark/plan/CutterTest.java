@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.PlacementException;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Cuts the plans of Spark's own planner, for a driver at fra. Each fragment is shown by its kind, then the number of its parts
@@ -159,21 +159,35 @@ class CutterTest {
         }
     }
 
-    @Test
-    @KnownBug("NEW45")
-    void aShardThatWasUnseenWhenAViewWasMadeIsNotLeftOut() throws IOException {
-        table("late", List.of("fra"), null, false);
-        Path shard = Files.createDirectory(lake.resolve("late/origin=sin"));
-        Files.writeString(shard.resolve("rows.csv"), "1,1\n");
-        FOLDERS.add(new Folder("late-sin", "file:" + shard + "/", List.of("sin"), null, false));
-        assertThatThrownBy(() -> cut(spark.table("late"))).isInstanceOf(PlacementException.class);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), collect_list(DISTINCT id) FROM counted",
+                "SELECT k, sum(id), collect_set(DISTINCT id) FROM counted GROUP BY k, 'constant'",
+                "SELECT count(id), collect_list(DISTINCT id), count(DISTINCT k) FROM counted",
+                "SELECT collect_list(DISTINCT id) FILTER (WHERE k > 0) FROM counted",
+                "SELECT count(DISTINCT id), count(DISTINCT k), first(origin) FROM counted",
+                "SELECT * FROM counted EXCEPT ALL SELECT * FROM counted WHERE k > 9",
+                "SELECT * FROM counted INTERSECT ALL SELECT * FROM counted",
+                "SELECT id, (SELECT count(*) FROM counted c WHERE c.id = t.id) FROM t",
+                "SELECT id, n FROM t, LATERAL (SELECT max(k) n FROM counted c WHERE c.id = t.id)"
+            })
+    void keysThatSparkAddsDoNotLeave(String sql) {
+        assertThatThrownBy(() -> cut(spark.sql(sql))).hasMessageContaining("would bring them to fra");
     }
 
-    @Test
-    @KnownBug("NEW46")
-    void aCountDoesNotLetAListOfDistinctValuesLeave() {
-        assertThatThrownBy(() -> cut(spark.sql("SELECT count(*), collect_list(DISTINCT id) FROM counted")))
-                .isInstanceOf(PlacementException.class);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT count(*), count(DISTINCT id) FROM counted                               | WHOLE FINAL
+            SELECT k, sum(id), count(DISTINCT id) FROM counted GROUP BY k                  | WHOLE FINAL
+            SELECT origin, sum(id), count(DISTINCT id), count(DISTINCT k) FROM counted GROUP BY 1 | WHOLE FINAL
+            SELECT count(*) FROM (SELECT * FROM counted EXCEPT ALL SELECT * FROM counted WHERE k > 9) | WHOLE FINAL
+            SELECT count(*) FROM t WHERE k > (SELECT avg(k) FROM counted c WHERE c.id = t.id) | WHOLE FINAL
+            SELECT k, count_if(id > 1), sum(decimal(id)) FROM counted GROUP BY ROLLUP (k)  | SPLIT1 FINAL
+            SELECT k, count(DISTINCT id) FROM counted GROUP BY k                           | WHOLE FINAL
+            """)
+    void suchKeysAreSummedUpWhereTheyAreKept(String sql, String fragments) {
+        assertThat(cut(spark.sql(sql))).isEqualTo(fragments);
     }
 
     private static String cut(Dataset<?> rows) {
@@ -181,6 +195,7 @@ class CutterTest {
     }
 
     private static String cut(Dataset<?> rows, Residency constants) {
+        Summaries.noteWritten(rows.queryExecution().analyzed());
         SparkPlan plan = rows.queryExecution().executedPlan();
         return new Cutter(new Folders(FOLDERS, "fra"), constants, cache -> Residency.ANYWHERE, new HashMap<>())
                 .cut(plan).stream().map(CutterTest::describe).collect(Collectors.joining(" "));

@@ -3,7 +3,9 @@ package dev.tollgate.spark.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tollgate.spark.PlacementException;
 import java.util.List;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,23 @@ class FoldersTest {
         } else {
             assertThatThrownBy(() -> folders.checkWrite(new Path(table), rows)).hasMessageContaining(refusal);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /open/mixed/*                     | true
+            /open/mixed/origin=*/part-*       | true
+            /open/{a,mixed/origin=iad}/b      | true
+            /open/mixed                       | true
+            /open/mixed/origin=fra            | false
+            /open/mixed/*.csv                 | false
+            /copied/*                         | false
+            """)
+    void anRddIsRefusedIfItsPatternCouldMatchAbroad(String pattern, boolean refused) {
+        assertThat(
+                        catchThrowable(() -> folders.checkMatchesKeptAtHome(new Path(pattern)))
+                                instanceof PlacementException)
+                .isEqualTo(refused);
     }
 
     @ParameterizedTest

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The database {@code copied} is kept at fra and sin, and {@code own} at fra alone. The driver is at fra. */
@@ -124,10 +125,32 @@ class DestinationsTest {
         }
     }
 
-    private static void check(String sql) throws Exception {
-        SparkPlan command = spark.sessionState()
+    @ParameterizedTest
+    @CsvSource({"secret, rules are looser", "mixed, lies outside its folder"})
+    void aTableIsSetAsideOnlyWholeAndUnderItsOwnRules(String table, String why) throws Exception {
+        destinations.checkDrop(spark.sharedState().externalCatalog().getTable("own", "t"));
+        assertThatThrownBy(() -> destinations.checkDrop(
+                        spark.sharedState().externalCatalog().getTable("own", table)))
+                .hasMessageContaining(why)
+                .hasMessageContaining("INSERT OVERWRITE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MSCK REPAIR TABLE own.t SYNC PARTITIONS", "ALTER TABLE own.t RECOVER PARTITIONS"})
+    void partitionsAreNotLookedForWhileAShardIsUnseen(String sql) throws Exception {
+        Destinations unseen = new Destinations(spark, new Folders(List.of(folder("own/t/day=9", "sin")), "fra"));
+        assertThatThrownBy(() -> unseen.check(plan(sql))).hasMessageContaining("sees nothing in");
+        check(sql);
+    }
+
+    private static SparkPlan plan(String sql) throws Exception {
+        return spark.sessionState()
                 .executePlan(spark.sessionState().sqlParser().parsePlan(sql), CommandExecutionMode.SKIP())
                 .executedPlan();
+    }
+
+    private static void check(String sql) throws Exception {
+        SparkPlan command = plan(sql);
         destinations.check(command);
         if (command instanceof DataWritingCommandExec write) {
             destinations.check((InsertIntoHadoopFsRelationCommand) write.cmd(), Residency.ANYWHERE);

@@ -1,0 +1,15 @@
+# NEW121. A Spark statement waited minutes for a Tollgate that was down
+
+Status: fixed
+
+Found by comparing the manual with the last release's promise, that a query fails if it cannot reach Tollgate for 10 s.
+
+**Cause.** A statement that had begun tried 30 times, on purpose. Besides, the client's 10 s begin only when a query's wait for room is over, which is up to 300 s for a later stage, and each call has 10 s of its own.
+
+**Fix.** The retries are gone. While a statement waits for Tollgate, `Contact` reads its last query once a second, and ends the wait when such a read gets no answer for 10 s. An unanswered completion between two stages ends the statement too.
+As in the release, a stage that is running goes on until its lease runs out. An overwrite that has already deleted its old rows still waits, since to fail would leave its table empty.
+
+**Test.** `ContactTest`, which timed out without the probes, and `Stages.downBetweenStages` in `testing/spark/run stages`. That case used to require that a statement outlives an outage of 50 s, against the promise.
+It now requires the failure after about 10 s, and plain Spark's result once Tollgate is back.
+
+**Cost.** A statement no longer survives a long outage between its stages. One that waits makes a call each second.
