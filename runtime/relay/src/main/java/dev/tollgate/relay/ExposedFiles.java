@@ -17,9 +17,7 @@ import java.util.OptionalInt;
 
 /** Serves the files of this site that the configuration exposes, and no others. */
 final class ExposedFiles implements Origin {
-    /** Linux stamps files by a clock that may move only this often. */
-    private static final long FILE_CLOCK_TICK_MS = 10;
-
+    private final FileVersions versions = new FileVersions();
     private final ExposedFolders folders;
     private final WorkerExecutor disk;
 
@@ -38,11 +36,11 @@ final class ExposedFiles implements Origin {
     }
 
     private Content content(Path file, Read read) throws IOException, InterruptedException {
-        FileVersion version = FileVersion.of(file);
-        if (Math.abs(System.currentTimeMillis() - version.changed().toMillis()) <= FILE_CLOCK_TICK_MS) {
-            Thread.sleep(FILE_CLOCK_TICK_MS); // Until then, another write could leave the same stamps.
-        }
-        long size = version.size();
+        boolean readsAPart = !read.headOnly()
+                && read.headers().containsKey("Range")
+                && !read.headers().containsKey("If-None-Match");
+        FileVersion version = versions.of(file, readsAPart);
+        long size = version.stamps().size();
         Map<String, String> headers = new HashMap<>(
                 Map.of("ETag", version.etag(), "Last-Modified", version.lastModified(), "Content-Length", "" + size));
         OptionalInt failed = version.failedCondition(read.headers());

@@ -1,10 +1,6 @@
 package dev.tollgate.relay;
 
 import io.netty.handler.codec.DateFormatter;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.Date;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -15,30 +11,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * One state of a file, and how it meets a request's conditions, as in RFC 9110, section 13.
  *
- * @param changed unlike {@code modified}, it cannot be set back
+ * @param sums null where the stamps alone tell versions apart
  */
 @SuppressWarnings("JavaUtilDate")
-record FileVersion(
-        long size,
-        FileTime modified,
-        FileTime changed,
-        @Nullable Object identity) {
-    static FileVersion of(Path file) throws IOException {
-        Map<String, Object> about = Files.readAttributes(file, "unix:size,lastModifiedTime,ctime,fileKey");
-        return new FileVersion(
-                (Long) about.getOrDefault("size", 0L),
-                (FileTime) about.getOrDefault("lastModifiedTime", FileTime.fromMillis(0)),
-                (FileTime) about.getOrDefault("ctime", FileTime.fromMillis(0)),
-                about.get("fileKey"));
-    }
-
+record FileVersion(FileStamps stamps, @Nullable BlockSums sums) {
     /** It leaves out what differs between copies, since one input's requests may go to several. */
     String etag() {
-        return "\"" + Long.toHexString(modified.to(TimeUnit.NANOSECONDS)) + "-" + Long.toHexString(size) + "\"";
+        return "\"" + Long.toHexString(stamps.modified().to(TimeUnit.NANOSECONDS)) + "-"
+                + Long.toHexString(stamps.size()) + (sums == null ? "" : "-" + sums.digest()) + "\"";
     }
 
     String lastModified() {
-        return DateFormatter.format(new Date(modified.toMillis()));
+        return DateFormatter.format(new Date(stamps.modified().toMillis()));
     }
 
     /** 412 or 304, if a condition fails. */
@@ -69,7 +53,7 @@ record FileVersion(
     }
 
     private boolean isLaterThan(Date date) {
-        return modified.to(TimeUnit.SECONDS) > date.getTime() / 1000;
+        return stamps.modified().to(TimeUnit.SECONDS) > date.getTime() / 1000;
     }
 
     private static @Nullable Date date(@Nullable String header) {

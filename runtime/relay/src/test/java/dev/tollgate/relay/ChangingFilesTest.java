@@ -4,9 +4,9 @@ import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -21,9 +21,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,14 +34,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangingFilesTest {
     private static final String FILE = "fast/inputs/0/files/d/file";
 
+    @TempDir(factory = InMemory.class)
+    static Path memory;
+
     private static ThreeRelays rig;
     private static Path data;
     private static String staleTag;
 
+    /** On a tmpfs, if the machine has the usual one. */
+    static final class InMemory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext field, ExtensionContext test) throws IOException {
+            Path shared = Path.of("/dev/shm");
+            return Files.isWritable(shared)
+                    ? Files.createTempDirectory(shared, "relay")
+                    : Files.createTempDirectory("relay");
+        }
+    }
+
     @BeforeAll
     static void start(@TempDir Path root) throws Exception {
         data = Files.createDirectory(root.resolve("data"));
-        rig = new ThreeRelays(root, List.of(new ExposedFolder("d", "a", data.toString(), null, null)), 64);
+        rig = new ThreeRelays(
+                root,
+                List.of(
+                        new ExposedFolder("d", "a", data.toString(), null, null),
+                        new ExposedFolder("memory", "a", memory.toString(), null, null)),
+                64);
         rig.admit("fast", FAST_KBPS, 60, "abc");
         rig.admit("slow", 800, 60, "abc");
         write("2026-01-01T10:00:00.1Z");
@@ -102,19 +123,46 @@ class ChangingFilesTest {
         assertThat(got.toByteArray()).doesNotContain(1);
     }
 
-    @Test
-    @KnownBug("NEW35")
-    void aFileThatIsRewrittenThroughAMappingBreaksItsRead() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"d", "memory"})
+    void aFileThatIsRewrittenThroughAMappingBreaksItsRead(String folder) throws Exception {
         byte[] bytes = new byte[600_000];
+        ByteBuffer mapped = map(folder, "mapped", bytes);
+        InputStream body = rig.open("c", "slow/inputs/0/files/" + folder + "/mapped");
+        assertThat(body.read()).isZero();
+        Arrays.fill(bytes, (byte) 1);
+        mapped.put(0, bytes);
+        assertThatIOException().isThrownBy(body::readAllBytes);
+        assertThat(rig.get("c", "fast/inputs/0/files/" + folder + "/mapped").body())
+                .isEqualTo(bytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d", "memory"})
+    void aStoreThroughAMappingMakesANewVersion(String folder) throws Exception {
+        ByteBuffer mapped = map(folder, "stored", new byte[200_000]);
+        String file = "fast/inputs/0/files/" + folder + "/stored";
+        for (byte value = 1; value < 4; value++) {
+            String tag = rig.get("c", file, "Range", "bytes=0-0")
+                    .headers()
+                    .firstValue("ETag")
+                    .orElseThrow();
+            mapped.put(150_000, value);
+            assertThat(rig.get("c", file, "If-None-Match", tag).body()[150_000]).isEqualTo(value);
+            assertThat(rig.get("c", file, "Range", "bytes=150000-", "If-Match", tag)
+                            .statusCode())
+                    .isEqualTo(412);
+        }
+    }
+
+    /** All its pages are dirty. */
+    private static ByteBuffer map(String folder, String name, byte[] bytes) throws IOException {
         try (FileChannel file = FileChannel.open(
-                data.resolve("mapped"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            ByteBuffer mapped =
-                    file.map(FileChannel.MapMode.READ_WRITE, 0, bytes.length).put(0, bytes);
-            InputStream body = rig.open("c", "slow/inputs/0/files/d/mapped");
-            assertThat(body.read()).isZero();
-            Arrays.fill(bytes, (byte) 1);
-            mapped.put(0, bytes);
-            assertThatIOException().isThrownBy(body::readAllBytes);
+                (folder.equals("d") ? data : memory).resolve(name),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE)) {
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes.length).put(0, bytes);
         }
     }
 
