@@ -20,9 +20,20 @@ public sealed interface Request {
         String id();
     }
 
+    /**
+     * Names one open request for a query that may wait. The last release sends none, and passes over it.
+     *
+     * @param hungUp its caller has closed the connection, so this copy ends the earlier ones of that number
+     */
+    record Asker(long number, boolean hungUp) {}
+
     /** Answered with {@link Answer.Pending} if the query still waits after {@code timeoutMs}. */
     @JsonTypeName("Submit")
-    record Submit(Query query, long timeoutMs) implements Request, OfId {
+    record Submit(Query query, long timeoutMs, @Nullable Asker asker) implements Request, OfId {
+        public Submit(Query query, long timeoutMs) {
+            this(query, timeoutMs, null);
+        }
+
         @Override
         public String id() {
             return query.id();
@@ -37,7 +48,15 @@ public sealed interface Request {
 
     /** Of feature level 2. Answered with {@link Answer.Pending} if the query still waited when it came. */
     @JsonTypeName("Resume")
-    record Resume(String id, String holder, long timeoutMs) implements Request, OfId {}
+    record Resume(
+            String id,
+            String holder,
+            long timeoutMs,
+            @Nullable Asker asker) implements Request, OfId {
+        public Resume(String id, String holder, long timeoutMs) {
+            this(id, holder, timeoutMs, null);
+        }
+    }
 
     /** If it names a holder, it ends nothing that another has resumed. */
     @JsonTypeName("Complete")

@@ -4,12 +4,15 @@ import static dev.tollgate.server.Calls.op;
 import static dev.tollgate.server.Calls.ops;
 import static dev.tollgate.server.Calls.query;
 import static dev.tollgate.server.Nodes.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Event;
 import java.io.ByteArrayInputStream;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -24,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits, in front of a leader that answers everything but submits. */
 @Timeout(60)
@@ -95,6 +100,25 @@ class OverloadTest {
         assertThat(lines.next()).startsWith("{\"index\":0,\"status\":200");
         assertThat(lines.hasNext()).isFalse();
         assertThat(streaming.batch(op("get", "a@fra"), "7").text().lines()).hasSize(2);
+    }
+
+    /** The request would stay open for longer than this test may run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLeaderHearsThatAWaitingCallerHasHungUp(boolean inABatch) throws Exception {
+        String target = inABatch ? "POST /v1/batch" : "PUT /v1/queries/q@fra";
+        String body = patient(inABatch ? ops(Stream.of(op("submit", "q@fra"))) : query(""));
+        String head = target + "?timeout_s=300 HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + body.length();
+        URI node = URI.create(agent.url());
+        Request.Submit open;
+        try (Socket caller = new Socket(node.getHost(), node.getPort())) {
+            caller.getOutputStream().write((head + "\r\n\r\n" + body).getBytes(UTF_8));
+            open = (Request.Submit) leader.held.take().request();
+        }
+        assertThat(open.asker().hungUp()).isFalse();
+        Request last = new Request.Submit(
+                open.query(), 0, new Request.Asker(open.asker().number(), true));
+        await(() -> leader.held.stream().anyMatch(held -> held.request().equals(last)));
     }
 
     @Test

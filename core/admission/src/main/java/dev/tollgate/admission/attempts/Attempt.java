@@ -1,6 +1,7 @@
 package dev.tollgate.admission.attempts;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
@@ -19,6 +20,8 @@ public final class Attempt {
         SECURING,
         /** In the waiting room. */
         WAITING,
+        /** It would wait, but nobody asks for it. It takes no room, and keeps its place for when somebody does. */
+        ASIDE,
         /** Its decision is on the way through the log. */
         COMMITTING,
         /** Answered and forgotten. A cancellation leads here from any state. */
@@ -28,7 +31,7 @@ public final class Attempt {
             return switch (this) {
                 case PLANNING -> next != PLANNING;
                 case SECURING -> next == COMMITTING || next == PLANNING || next == DONE;
-                case WAITING, COMMITTING -> next == PLANNING || next == DONE;
+                case WAITING, ASIDE, COMMITTING -> next == PLANNING || next == DONE;
                 case DONE -> false;
             };
         }
@@ -41,9 +44,12 @@ public final class Attempt {
         /** The first batch to be proposed after it came. */
         public final long nextSeq;
 
+        public final Request.@Nullable Asker asker;
+
         public Timeline.Timeout timeout = Timeline.Timeout.NONE;
 
-        public Caller(Query query, Consumer<Answer> reply, long nextSeq) {
+        public Caller(Query query, Consumer<Answer> reply, long nextSeq, Request.@Nullable Asker asker) {
+            this.asker = asker;
             this.nextSeq = nextSeq;
             this.query = query;
             this.reply = reply;
@@ -66,6 +72,9 @@ public final class Attempt {
     public final boolean isQuote;
 
     public final List<Caller> callers = new ArrayList<>(1);
+    public final Attendance attendance;
+    /** What happens next if nobody asks for it. */
+    public Timeline.Timeout ifNobodyAsks = Timeline.Timeout.NONE;
 
     /** The memory that it counts for while it is undecided. */
     public long bytes;
@@ -96,6 +105,11 @@ public final class Attempt {
         this.arrivedAt = arrivedAt;
         this.isQuote = isQuote;
         waitsUntil = arrivedAt + (long) (maxWaitS * Timeline.SECOND);
+        attendance = new Attendance(leaseLength());
+    }
+
+    public long leaseLength() {
+        return (long) (query.leaseS() * Timeline.SECOND);
     }
 
     public boolean is(State wanted) {

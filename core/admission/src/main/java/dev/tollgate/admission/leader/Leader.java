@@ -94,7 +94,7 @@ public final class Leader {
         if (obstacle != null) {
             reply.accept(obstacle);
         } else if (request instanceof Request.Submit submit) {
-            queries.submit(submit.query(), submit.timeoutMs(), reply);
+            queries.submit(submit, reply);
         } else if (request instanceof Request.Complete complete) {
             queries.act(new Entry.Complete(complete.id(), complete.actual(), complete.holder()), complete.id(), reply);
         } else if (request instanceof Request.Renew renew) {
@@ -104,7 +104,7 @@ public final class Leader {
         } else if (request instanceof Request.ReadQuery read) {
             queries.readUndecided(read.id(), reply);
         } else if (request instanceof Request.Get get) {
-            queries.act(new Entry.Read(get.id()), get.id(), reply);
+            queries.read(get.id(), reply);
         } else if (request instanceof Request.Cancel cancel) {
             queries.cancel(cancel.id(), cancel.holder(), reply);
         } else if (request instanceof Request.Quote quote) {

@@ -22,6 +22,7 @@ import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ public final class QueryHandler implements Pipeline.Listener {
     private static final int MAX_CALLERS_PER_ID = 64;
     /** A query that does not wait is decided well within this, so a longer timeout needs no timer. */
     private static final long SURELY_DECIDED_MS = 5000;
+
+    /** A read that finds its query set aside waits this long for the plan. No node gives up on a request so soon. */
+    private static final long READ_AWAITS_PLAN_MS = 1000;
 
     private static final Answer OVER_ITS_SHARE =
             new Answer.Overloaded("This tenant's leases and undecided queries have their share of the cell's memory.");
@@ -64,14 +68,15 @@ public final class QueryHandler implements Pipeline.Listener {
      * The ID is looked up before its query is checked, so that an old ID answers under any later topology. A lease is
      * told only by an entry that was proposed after the request came, since it may have run down or ended meanwhile.
      */
-    public void submit(Query query, long timeoutMs, Consumer<Answer> reply) {
+    public void submit(Request.Submit submit, Consumer<Answer> reply) {
+        Query query = submit.query();
         Attempt attempt = undecided.get(query.id());
         if (attempt != null && !attempt.admissionProposed()) {
-            join(attempt, query, timeoutMs, reply);
+            join(attempt, query, submit.timeoutMs(), submit.asker(), reply);
             return;
         }
         if (attempt == null && decisions.peek(query.id()) == null) {
-            start(query, timeoutMs, reply);
+            start(submit, reply);
         } else if (attempt == null && context.leases().find(query.id()) == null) {
             lookUp(query.id(), reply, found -> answer(query, found.query(), found.record()));
         } else {
@@ -79,7 +84,20 @@ public final class QueryHandler implements Pipeline.Listener {
         }
     }
 
-    /** Reads or completes. */
+    /** A caller may poll with reads, so a read asks for a waiting query as a repeated submit does. */
+    public void read(String id, Consumer<Answer> reply) {
+        Attempt attempt = undecided.get(id);
+        if (attempt != null && attempt.is(Attempt.State.ASIDE)) {
+            join(attempt, attempt.query, READ_AWAITS_PLAN_MS, null, reply);
+            return;
+        }
+        if (attempt != null && attempt.callers.isEmpty()) {
+            pipeline.asked(attempt);
+            pipeline.left(attempt, false);
+        }
+        act(new Entry.Read(id), id, reply);
+    }
+
     public void act(Entry entry, String id, Consumer<Answer> reply) {
         ask(entry, id, reply, found -> new Answer.Recorded(found.record()));
     }
@@ -111,6 +129,7 @@ public final class QueryHandler implements Pipeline.Listener {
                     attempt,
                     attempt.query,
                     resume.timeoutMs(),
+                    resume.asker(),
                     answer -> reply.accept(answer instanceof Answer.Recorded ? new Answer.Pending(id) : answer));
         } else {
             ask(new Entry.Resume(id, resume.holder()), id, reply, QueryHandler::renewed);
@@ -128,7 +147,7 @@ public final class QueryHandler implements Pipeline.Listener {
     public void quote(Query query, Consumer<Answer> reply) {
         Attempt attempt = open(query, true, reply);
         if (attempt != null) {
-            attempt.callers.add(new Attempt.Caller(query, reply, 0));
+            attempt.callers.add(new Attempt.Caller(query, reply, 0, null));
             quotes.add(attempt);
         }
     }
@@ -145,11 +164,12 @@ public final class QueryHandler implements Pipeline.Listener {
         quotes.clear();
     }
 
-    private void start(Query query, long timeoutMs, Consumer<Answer> reply) {
+    private void start(Request.Submit submit, Consumer<Answer> reply) {
+        Query query = submit.query();
         Attempt attempt = open(query, false, reply);
         if (attempt != null) {
             undecided.put(query.id(), attempt);
-            join(attempt, query, timeoutMs, reply);
+            join(attempt, query, submit.timeoutMs(), submit.asker(), reply);
         }
     }
 
@@ -192,17 +212,28 @@ public final class QueryHandler implements Pipeline.Listener {
         }
     }
 
-    private void join(Attempt attempt, Query query, long timeoutMs, Consumer<Answer> reply) {
+    private void join(
+            Attempt attempt, Query query, long timeoutMs, Request.@Nullable Asker asker, Consumer<Answer> reply) {
+        pipeline.asked(attempt);
+        for (Attempt.Caller earlier : List.copyOf(attempt.callers)) {
+            if (asker != null && asker.hungUp() && earlier.asker != null && earlier.asker.number() == asker.number()) {
+                attempt.callers.remove(earlier);
+                tellPending(earlier);
+            }
+        }
         if (attempt.callers.size() >= MAX_CALLERS_PER_ID) {
             tellPending(attempt.callers.remove(0));
         }
         Attempt.Caller caller =
-                new Attempt.Caller(query, reply, context.proposals().nextSeq());
+                new Attempt.Caller(query, reply, context.proposals().nextSeq(), asker);
         attempt.callers.add(caller);
         if (attempt.mayWait() || timeoutMs < SURELY_DECIDED_MS) {
             caller.timeout = context.time().timeout(context.time().now() + timeoutMs * Timeline.MILLISECOND, () -> {
                 if (attempt.callers.remove(caller)) {
                     tellPending(caller);
+                    if (attempt.callers.isEmpty()) {
+                        pipeline.left(attempt, asker != null && asker.hungUp());
+                    }
                 }
             });
         }

@@ -1,5 +1,6 @@
 package dev.tollgate.admission.scheduling;
 
+import static dev.tollgate.admission.attempts.Attempt.State.ASIDE;
 import static dev.tollgate.admission.attempts.Attempt.State.COMMITTING;
 import static dev.tollgate.admission.attempts.Attempt.State.DONE;
 import static dev.tollgate.admission.attempts.Attempt.State.PLANNING;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * A booking that falls through, a wait that ends and an admission that the ledger refuses all lead back to PLANNING.
+ * A query that has waited is booked only while somebody asks for it. Otherwise it stands ASIDE until somebody does.
  */
 public final class Pipeline implements Booking.Listener {
     /** How an attempt ends. */
@@ -140,6 +142,11 @@ public final class Pipeline implements Booking.Listener {
     private void plan(Attempt attempt, @Nullable Plan draft) {
         boolean revalued = attempt.value != valueOf(attempt);
         attempt.value = valueOf(attempt);
+        boolean absent = attempt.waits > 0 && attempt.attendance.isAbsent(time.now());
+        if (absent && time.now() < attempt.waitsUntil) {
+            setAside(attempt);
+            return;
+        }
         Claims lent = waitingRoom.lentTo(attempt);
         Plan plan = draft != null && !revalued && (lent.size() == 0 || draft.verdict() instanceof Verdict.Place)
                 ? draft
@@ -151,7 +158,9 @@ public final class Pipeline implements Booking.Listener {
             dismiss(attempt, new Answer.Quoted(decisionOf(plan.verdict())));
             return;
         }
-        if (plan.verdict() instanceof Verdict.Place place) {
+        if (absent && plan.verdict() instanceof Verdict.Place) {
+            setAside(attempt);
+        } else if (plan.verdict() instanceof Verdict.Place place) {
             long savesUntil = timeouts.savesMoneyUntil(attempt);
             Decision.Rejection cheaper =
                     waitingRoom.cheaperBy(savesUntil, attempt, place.admission().placement());
@@ -264,6 +273,42 @@ public final class Pipeline implements Booking.Listener {
         waitingRoom.add(attempt, refusal, until);
     }
 
+    /** A request for the query has come. */
+    public void asked(Attempt attempt) {
+        attempt.ifNobodyAsks.cancel();
+        attempt.attendance.asked(time.now());
+        if (attempt.is(ASIDE)) {
+            attempt.deadline = timeouts.deadlineOf(attempt);
+            timeIsUp(attempt);
+        }
+    }
+
+    /** Its last open request has ended. The timer is for the room that may be held for it. */
+    public void left(Attempt attempt, boolean hungUp) {
+        if (attempt.mayWait()) {
+            attempt.ifNobodyAsks = time.timeout(attempt.attendance.left(time.now(), hungUp), () -> {
+                if (attempt.is(WAITING) && time.now() < attempt.waitsUntil) {
+                    wake(attempt);
+                    setAside(attempt);
+                }
+            });
+        }
+    }
+
+    /**
+     * When its wait is over it is rejected, if it does not fit. If it does, no rejection would be true, and an admission
+     * would be for nobody. So it is kept for as long as that lease would have been, and then forgotten.
+     */
+    private void setAside(Attempt attempt) {
+        attempt.moveTo(ASIDE);
+        attempt.failedPlans = 0;
+        waitingRoom.setAside(attempt);
+        if (time.now() >= attempt.waitsUntil) {
+            attempt.ifNobodyAsks = time.timeout(
+                    time.now() + attempt.leaseLength(), () -> dismiss(attempt, new Answer.Unknown(attempt.query.id())));
+        }
+    }
+
     private void timeIsUp(Attempt attempt) {
         wake(attempt);
         intake.add(attempt);
@@ -326,6 +371,7 @@ public final class Pipeline implements Booking.Listener {
 
     /** The ID has its decision, whether from this attempt or from a cancellation. */
     public void finish(Attempt attempt) {
+        attempt.ifNobodyAsks.cancel();
         waitingRoom.finished(attempt);
         abandonBooking(attempt);
         attempt.moveTo(DONE);

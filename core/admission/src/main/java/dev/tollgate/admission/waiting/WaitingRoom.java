@@ -100,13 +100,25 @@ public final class WaitingRoom {
         if (refusal.reason().equals(Reasons.UNREACHABLE)) {
             cutOff.add(attempt);
         }
+        stay(attempt, List.copyOf(missing.keySet()), until);
+    }
+
+    /** Nobody asks for it, so it is offered nothing, and nothing is held for it. It is listed until its wait is over. */
+    public void setAside(Attempt attempt) {
+        holds.giveBack(attempt);
+        if (time.now() < attempt.waitsUntil) {
+            stay(attempt, List.of(), attempt.waitsUntil);
+        }
+    }
+
+    private void stay(Attempt attempt, List<WaitingLine> itsLines, long until) {
         long napEnd = time.now() + nap(attempt, until - time.now());
         napEnd -= Math.floorMod(napEnd, WaitingRules.TICK);
         Timeline.Timeout nap = napEnd < until ? time.timeout(napEnd, () -> due.add(attempt)) : Timeline.Timeout.NONE;
         // Only the last nap needs the second timer, and a cancelled timer stays in memory until it is due.
         Timeline.Timeout end =
                 napEnd < until ? Timeline.Timeout.NONE : time.exactTimeout(until, () -> onTimeUp.accept(attempt));
-        stays.put(attempt, new Stay(List.copyOf(missing.keySet()), nap, end));
+        stays.put(attempt, new Stay(itsLines, nap, end));
     }
 
     /**

@@ -95,6 +95,6 @@ record HttpExchange(
         if (seconds < 0 || !Double.isFinite(seconds)) {
             throw new InvalidInputException("timeout_s", "has the wrong form. Give seconds, 0 or more.");
         }
-        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)));
+        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)), visit::hungUp);
     }
 }

@@ -34,12 +34,19 @@ final class RequestContext {
 
     private boolean bodyRead;
     private boolean over;
+    private volatile boolean hungUp;
 
     RequestContext(HttpServerRequest request, Metrics metrics, Room.Kinds rooms) {
         this.rooms = rooms;
         unsent = new Unsent(rooms, ClientConnections.NOBODY);
         this.request = request;
         this.metrics = metrics;
+        request.response().closeHandler(closed -> hungUp = true);
+    }
+
+    /** From any thread. */
+    boolean hungUp() {
+        return hungUp;
     }
 
     Context loop() {

@@ -57,6 +57,8 @@ final class CellRoute {
     private final Replicas replicas;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall = new AtomicLong();
+    /** Added to a call's number, it tells the call from other nodes'. */
+    private final long firstAsker = ThreadLocalRandom.current().nextLong();
 
     private final AtomicReference<Envelope.@Nullable Commit> seen = new AtomicReference<>();
     private final Envelope.@Nullable Commit recalled;
@@ -168,7 +170,7 @@ final class CellRoute {
             String target = leader;
             if (call.deadline.passed()) {
                 giveUp(call);
-            } else if (target != null && !target.equals(call.sentTo)) {
+            } else if (target != null && (!target.equals(call.sentTo) || call.mustTellOfHangUp())) {
                 send(call, target);
             } else if (via != null) {
                 awaited.add(via);
@@ -200,10 +202,7 @@ final class CellRoute {
 
     private void send(Call call, String target) {
         call.sentTo = target;
-
-        Request request = call.request instanceof Request.Submit submit
-                ? new Request.Submit(submit.query(), call.deadline.remainingMs())
-                : call.request;
+        Request request = asItStands(call);
         Envelope.Ask ask = new Envelope.Ask(cell, call.number, request, call.events, seen.get(), FeatureLevel.LATEST);
         Connection<Envelope> via = ask.isReport() ? replicas.bulkConnectionTo(target) : replicas.connectionTo(target);
         call.via = via;
@@ -220,6 +219,20 @@ final class CellRoute {
         } else if (!via.send(ask, giveBack)) {
             park(call);
         }
+    }
+
+    /** A request that may wait says how long is left, and whether anyone still listens. */
+    private Request asItStands(Call call) {
+        boolean hungUp = call.deadline.hungUp().getAsBoolean();
+        call.toldOfHangUp = hungUp;
+        long timeoutMs = hungUp ? 0 : call.deadline.remainingMs();
+        Request.Asker asker = new Request.Asker(firstAsker + call.number, hungUp);
+        if (call.request instanceof Request.Submit submit) {
+            return new Request.Submit(submit.query(), timeoutMs, asker);
+        }
+        return call.request instanceof Request.Resume resume
+                ? new Request.Resume(resume.id(), resume.holder(), timeoutMs, asker)
+                : call.request;
     }
 
     private void park(Call call) {
@@ -282,6 +295,7 @@ final class CellRoute {
         final Consumer<Envelope.Reply> done;
         volatile @Nullable String sentTo;
         volatile @Nullable Connection<Envelope> via;
+        volatile boolean toldOfHangUp;
         volatile String obstacle = "Its leader is unknown, unreachable or slow.";
 
         Call(
@@ -295,6 +309,12 @@ final class CellRoute {
             this.events = events;
             this.deadline = deadline;
             this.done = done;
+        }
+
+        boolean mustTellOfHangUp() {
+            return !toldOfHangUp
+                    && (request instanceof Request.Submit || request instanceof Request.Resume)
+                    && deadline.hungUp().getAsBoolean();
         }
     }
 }
