@@ -14,4 +14,4 @@ Found by a tester that was a model, on real processes.
 
 **Run again.** Both scripts hold on real processes.
 
-A cell that is stopped and not fenced for over 85 s is a lost owner, and the leases end as [they always did](../docs/loans.md#when-a-cell-is-lost). Moving each lease on to a loan from the heir would close that too, and was not built. No Spin model covers the two new records.
+A cell that is stopped and not fenced for over 85 s is a lost owner, and the leases end as [they always did](../docs/loans.md#when-a-cell-is-lost). Moving each lease on to a loan from the heir would close that too, and was not built. No Spin model covers `Entry.Vacated`.
