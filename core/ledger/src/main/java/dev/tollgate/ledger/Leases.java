@@ -105,20 +105,6 @@ final class Leases {
         }
     }
 
-    /** Never for a caller that names no holder. */
-    boolean isResumedByAnother(String id, @Nullable String holder) {
-        Held held = byId.get(id);
-        return holder != null
-                && held != null
-                && held.resumption != null
-                && !held.resumption.holder().equals(holder);
-    }
-
-    boolean awaitsEarlierHolders(String id) {
-        Held held = byId.get(id);
-        return held != null && held.resumption != null && held.resumption.aloneAtMs() > clockMs;
-    }
-
     void pin(Held held, long untilMs) {
         held.pinnedMs = Math.max(held.pinnedMs, Math.min(untilMs, held.deadlineMs));
     }

@@ -162,7 +162,7 @@ public final class Ledger {
         } else if (entry instanceof Entry.Complete complete) {
             return complete(complete);
         } else if (entry instanceof Entry.Cancel cancel) {
-            return leases.isResumedByAnother(cancel.id(), cancel.holder()) ? read(cancel.id()) : cancel(cancel.id());
+            return isResumedByAnother(cancel.id(), cancel.holder()) ? read(cancel.id()) : cancel(cancel.id());
         } else if (entry instanceof Entry.Tick tick) {
             return tick(tick.elapsedMs());
         } else if (entry instanceof Entry.Lent lent) {
@@ -245,8 +245,13 @@ public final class Ledger {
         }
         long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
         long billed = TenantClaims.microUsd(admission.placement()) - paid;
-        if (paid < 0 || billed < 0 || paid > (old == null || old.transfer == null ? 0 : old.transfer.microUsd())) {
-            return new Outcome.Refused("it counts on more than was paid, or than its bill");
+        if (paid < 0
+                || billed < 0
+                || paid
+                        > (old == null || old.transfer == null
+                                ? 0
+                                : old.transfer.mostCreditAt(leases.clockMs(), timeMs))) {
+            return new Outcome.Refused("it counts on more than was paid and not spent, or than its bill");
         }
         Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, billed);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
@@ -336,7 +341,7 @@ public final class Ledger {
         if (old != null && accounts.estate().hasLevel(FeatureLevel.TWO)) {
             accounts.reserve(claims);
             replaced.add(old.stored(), successor, claims);
-            newlyReplaced.add(new Snapshot.ReplacedLease(old.stored(), successor));
+            newlyReplaced.add(new Snapshot.ReplacedLease(old.stored(), successor, 0));
             release(old, Lease.State.COMPLETED, null);
             return;
         }
@@ -378,7 +383,7 @@ public final class Ledger {
     }
 
     private Outcome renew(String id) {
-        heardOf(id);
+        replaced.heardOf(id, leases.clockMs());
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
@@ -396,25 +401,33 @@ public final class Ledger {
         }
     }
 
-    /** A new holder that is waiting for the earlier ones does not speak for them. */
-    private void heardOf(String id) {
-        if (!leases.awaitsEarlierHolders(id)) {
-            replaced.heardOf(id);
-        }
-    }
-
     /** An earlier holder may not have heard of this query, and still run one that it replaced. */
     private Outcome resume(String id, String holder) {
         Leases.Held held = live(id);
-        if (held != null) {
-            long promisedMs = Stream.concat(Stream.of(held.stored()), replaced.predecessorsOf(id).stream())
-                    .filter(this::hadHolder)
-                    .mapToLong(Snapshot.HeldLease::deadlineMs)
-                    .reduce(leases.clockMs(), Math::max);
-            leases.resume(held, holder, promisedMs);
-            changed.add(held.stored());
+        long promisedMs = Stream.concat(
+                        held == null ? Stream.empty() : Stream.of(held.stored()), replaced.predecessorsOf(id).stream())
+                .filter(this::hadHolder)
+                .mapToLong(Snapshot.HeldLease::deadlineMs)
+                .reduce(leases.clockMs(), Math::max);
+        if (held == null) {
+            replaced.resumed(id, promisedMs);
+            return read(id);
         }
+        leases.resume(held, holder, promisedMs);
+        replaced.resumed(id, requireNonNull(held.stored().resumption()).aloneAtMs());
+        changed.add(held.stored());
         return renew(id);
+    }
+
+    /** Never for a caller that names no holder. A lease that was replaced has its holder for as long as its room is kept. */
+    private boolean isResumedByAnother(String id, @Nullable String holder) {
+        if (holder == null) {
+            return false;
+        }
+        Leases.Held held = leases.find(id);
+        Snapshot.HeldLease lease = held == null ? replaced.find(id) : held.stored();
+        Snapshot.Resumption last = lease == null ? null : lease.resumption();
+        return last != null && !last.holder().equals(holder);
     }
 
     /** Whether it was resumed, or its submitter said that it would run the query itself. */
@@ -445,10 +458,10 @@ public final class Ledger {
     }
 
     private Outcome complete(Entry.Complete complete) {
-        if (leases.isResumedByAnother(complete.id(), complete.holder())) {
+        if (isResumedByAnother(complete.id(), complete.holder())) {
             return read(complete.id());
         }
-        heardOf(complete.id());
+        replaced.heardOf(complete.id(), leases.clockMs());
         return end(complete.id(), Lease.State.COMPLETED, complete.actual());
     }
 

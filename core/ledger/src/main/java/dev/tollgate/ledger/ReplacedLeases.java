@@ -37,6 +37,9 @@ final class ReplacedLeases {
         Claims kept = Claims.NONE;
 
         Claims keptOnShare = Claims.NONE;
+
+        /** Until this lease time, a request may come from a new holder, which does not speak for the earlier ones. */
+        long resumedUntilMs;
     }
 
     private final Accounts accounts;
@@ -60,6 +63,7 @@ final class ReplacedLeases {
             extend(line, stored.lease(), stored.successor(), successor == null ? Claims.NONE : successor.claims);
             line.successorsShares =
                     successor == null ? Claims.NONE : successor.stored().onShares();
+            line.resumedUntilMs = stored.resumedUntilMs();
             all.add(line);
         }
         // Once each, since a release would find the accounts half built.
@@ -115,16 +119,38 @@ final class ReplacedLeases {
         }
     }
 
+    /** It outlasts the lease that was resumed, or that had ended before anyone could. */
+    void resumed(String id, long untilMs) {
+        Line line = lineOf(id);
+        if (line != null) {
+            line.resumedUntilMs = Math.max(line.resumedUntilMs, untilMs);
+        }
+    }
+
     /** The holder knows that this query was admitted, and so has left those that it replaced. */
-    void heardOf(String id) {
-        predecessorsOf(id).forEach(this::drop);
+    void heardOf(String id, long clockMs) {
+        Line line = lineOf(id);
+        if (line != null && line.resumedUntilMs <= clockMs) {
+            predecessorsOf(id).forEach(this::drop);
+        }
+    }
+
+    @Nullable
+    HeldLease find(String id) {
+        Line line = lineOf(id);
+        return line == null
+                ? null
+                : line.replaced.stream()
+                        .filter(old -> old.id().equals(id))
+                        .findAny()
+                        .orElse(null);
     }
 
     /** The holder has ended this query itself. */
     void givenUp(String id) {
-        Line line = lineOf(id);
-        if (line != null) {
-            line.replaced.stream().filter(old -> old.id().equals(id)).findAny().ifPresent(this::drop);
+        HeldLease old = find(id);
+        if (old != null) {
+            drop(old);
         }
     }
 
@@ -150,7 +176,8 @@ final class ReplacedLeases {
         return byDeadline.stream()
                 .map(old -> requireNonNull(lines.get(old.id())))
                 .distinct()
-                .flatMap(line -> line.replaced.stream().map(old -> new ReplacedLease(old, line.successor)))
+                .flatMap(line ->
+                        line.replaced.stream().map(old -> new ReplacedLease(old, line.successor, line.resumedUntilMs)))
                 .toList();
     }
 

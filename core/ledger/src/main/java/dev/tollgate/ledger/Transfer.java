@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param fromMs in lease time
  */
 public record Transfer(long microUsd, long fromMs, long fromDateMs, long lengthMs) {
+    /** A replacement is planned, secured and proposed well within this. */
+    private static final long OLDEST_PLAN_MS = 5000;
+
     /** Null if it costs nothing. Until its holder has heard, the data may still move as fast as the replaced query's. */
     static @Nullable Transfer of(
             Query query, Placement placement, @Nullable Transfer replaced, long clockMs, long dateMs) {
@@ -33,6 +36,11 @@ public record Transfer(long microUsd, long fromMs, long fromDateMs, long lengthM
     /** What was paid for data that cannot have moved yet. A replacement is not billed for that again. */
     public long unspentAt(long clockMs, long dateMs) {
         return (long) (microUsd * (1 - movedAt(clockMs, dateMs)));
+    }
+
+    /** The most that a replacement's plan can rightly have found unspent, if it is logged then. */
+    long mostCreditAt(long clockMs, long dateMs) {
+        return Math.min(microUsd, unspentAt(clockMs - OLDEST_PLAN_MS, dateMs - OLDEST_PLAN_MS));
     }
 
     private double movedAt(long clockMs, long dateMs) {

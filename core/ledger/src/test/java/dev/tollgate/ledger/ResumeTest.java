@@ -87,6 +87,43 @@ class ResumeTest {
         }
     }
 
+    /** The holder of q has not heard of its replacement, whose lease lasts 10 s. The steps are another process's. */
+    @ParameterizedTest
+    @CsvSource({"11 resume", "11 resume complete", "resume complete complete", "resume cancel renew", "resume 11 renew"
+    })
+    void nobodySpeaksForAnEarlierHolderOnceTheReplacementHasEnded(String steps) {
+        TwoCells cells = new TwoCells(FeatureLevel.TWO);
+        cells.apply(heldBy("a", TwoCells.admit("q", "fra", 60, 100, null, 0)));
+        cells.apply(heldBy("a", TwoCells.admit("less", "fra", 5, 10, "q", 0)));
+        for (String step : steps.split(" ", -1)) {
+            switch (step) {
+                case "resume" -> cells.apply(new Entry.Resume("less", "b"));
+                case "renew" -> cells.apply(new Entry.Renew("less"));
+                case "complete" -> cells.apply(new Entry.Complete("less", null));
+                case "cancel" -> cells.apply(new Entry.Cancel("less"));
+                default -> cells.pass(Integer.parseInt(step));
+            }
+        }
+        assertThat(cells.reservedCores(TwoCells.FRA)).isEqualTo(60);
+        cells.pass(101);
+        assertThat(cells.reservedCores(TwoCells.FRA)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, 60", "b, 5"})
+    void anEarlierHolderGivesUpNothingThatItsSuccessorHasReplaced(String holder, double cores) {
+        for (Entry ending : List.of(new Entry.Cancel("q", holder), new Entry.Complete("q", null, holder))) {
+            TwoCells cells = new TwoCells(FeatureLevel.TWO);
+            cells.apply(TwoCells.admit("q", "fra", 60, 100, null, 0));
+            cells.apply(new Entry.Resume("q", "b"));
+            cells.apply(heldBy("b", TwoCells.admit("less", "fra", 5, 10, "q", 0)));
+
+            cells.apply(ending);
+
+            assertThat(cells.reservedCores(TwoCells.FRA)).isEqualTo(cores);
+        }
+    }
+
     private static Entry.Admit heldBy(String holder, Entry.Admit admit) {
         return holder == null ? admit : new Entry.Admit(Holder.named(admit.query(), holder), admit.decision());
     }

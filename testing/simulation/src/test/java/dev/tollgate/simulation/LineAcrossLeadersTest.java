@@ -14,6 +14,7 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +50,27 @@ class LineAcrossLeadersTest {
 
         assertThat(admitted(topology, amongSmallOnes(line(8.1, runsS, "large@b", "large", 80, 1000, 40), homes), PLAIN))
                 .contains("large@b");
+    }
+
+    @Test
+    void alsoIfItsOwnCellRunsALongQueryThere() {
+        List<TraceLine> trace = amongSmallOnes(line(8.1, 3, "large@b", "large", 80, 1000, 40), "a");
+        trace.add(0, line(0, 3600, "long@b", "x", 1, 1e6, 5));
+
+        assertThat(admitted(trace, PLAIN)).contains("long@b", "large@b");
+    }
+
+    @Test
+    void andForTheOwnersQueryAmongAnotherCellsSmallOnes() {
+        assertThat(admitted(amongSmallOnes(line(8.1, 3, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
+                .contains("large@a");
+    }
+
+    @Test
+    @KnownBug("NEW114")
+    void evenIfItRunsForLongerThanItMayWait() {
+        assertThat(admitted(amongSmallOnes(line(8.1, 600, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
+                .contains("large@a");
     }
 
     @Test

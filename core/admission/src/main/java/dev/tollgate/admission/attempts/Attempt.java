@@ -86,6 +86,8 @@ public final class Attempt {
     public long deadline = Timeline.NEVER;
     /** Plans that have fallen through since it last waited. */
     public int failedPlans;
+    /** Its last plan took new room, though it could have shrunk within that of the query which it replaces. */
+    public boolean couldShrink;
     /** Why it was last refused, or why its last plan fell through. */
     public Decision.@Nullable Rejection lastSetback;
     /** How often it has gone to the waiting room. */

@@ -118,7 +118,7 @@ public final class Pipeline implements Booking.Listener {
 
     /** One turn of planning: new queries in fair order, and then some that have waited. */
     public void planSome() {
-        if (time.now() < context.peers().behindUntil()) {
+        if (time.now() < plansFrom()) {
             return;
         }
         long before = context.outbox().stopwatch();
@@ -131,6 +131,11 @@ public final class Pipeline implements Booking.Listener {
         if (context.outbox().stopwatch() - before > 2 * Intake.TURN) {
             slowTurnAt = time.now();
         }
+    }
+
+    /** A plan rests on the topology, and its bill on the date. */
+    private long plansFrom() {
+        return Math.max(context.peers().behindUntil(), context.calendar().knownFrom());
     }
 
     /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */
@@ -398,9 +403,7 @@ public final class Pipeline implements Booking.Listener {
         long proposal = secured.isEmpty() ? Timeline.NEVER : context.proposals().gathersUntil();
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
         long plan = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
-        return Math.min(
-                proofs.nextRound(),
-                Math.min(proposal, Math.max(plan, context.peers().behindUntil())));
+        return Math.min(proofs.nextRound(), Math.min(proposal, Math.max(plan, plansFrom())));
     }
 
     public ProofOfLife proofs() {

@@ -71,15 +71,14 @@ public final class Takeovers {
         }
         HeldLease old = leases.find(query.replaces());
         if (old == null || hasNothingToReplace(query)) {
+            attempt.couldShrink = false;
             return Plan.refusing(Refusals.notHeld(query, old != null));
         }
         Plan anywhere = anywhere(query, planning);
         boolean placed = anywhere.verdict() instanceof Verdict.Place;
-        if (!atLevelTwo() || (placed && attempt.failedPlans == 0)) {
-            return anywhere;
-        }
-        Plan smaller = shrinks.plan(query, old, unspent(query));
-        return smaller == null || (placed && !smaller.shrinks()) ? anywhere : smaller;
+        Plan smaller = atLevelTwo() ? shrinks.plan(query, old, unspent(query)) : null;
+        attempt.couldShrink = placed && attempt.failedPlans == 0 && smaller != null && smaller.shrinks();
+        return smaller == null || attempt.couldShrink || (placed && !smaller.shrinks()) ? anywhere : smaller;
     }
 
     private Plan anywhere(Query query, Supplier<Plan> planning) {

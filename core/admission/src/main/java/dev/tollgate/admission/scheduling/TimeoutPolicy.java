@@ -55,14 +55,19 @@ public final class TimeoutPolicy {
         return Math.max(attempt.waitsUntil, time.now() - peers.waitedSince(attempt.arrivedAt)) + SECURING_TIME;
     }
 
-    /** For the booking that is being made. A query that stood in line past its deadline still has time for one probe. */
+    /**
+     * For the booking that is being made. A query that stood in line past its deadline still has time for one probe. So has a
+     * shrink, for which the plan before it leaves half of the time.
+     */
     long timeToSecure(Attempt attempt) {
-        long least = attempt.failedPlans == 0 ? silences.limit() : 0;
-        return Math.min(SECURING_TIME, Math.max(attempt.deadline - time.now(), least));
+        boolean shrinks = attempt.booking != null && attempt.booking.entry.onlyShrinks();
+        long least = attempt.failedPlans == 0 || (shrinks && attempt.failedPlans == 1) ? silences.limit() : 0;
+        long left = Math.min(SECURING_TIME, attempt.deadline - time.now());
+        return Math.min(SECURING_TIME, Math.max(attempt.couldShrink ? left / 2 : left, least));
     }
 
     boolean mayPlanAgain(Attempt attempt) {
-        return attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline;
+        return attempt.couldShrink || (attempt.failedPlans < MAX_FAILED_PLANS && time.now() < attempt.deadline);
     }
 
     /** Held room costs others, so a query first tries its luck for a fifth of the time that it may wait. */

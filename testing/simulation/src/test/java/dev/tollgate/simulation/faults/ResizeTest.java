@@ -7,6 +7,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.replay.world.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +142,36 @@ class ResizeTest {
         regions.stage.runFor(2);
 
         assertThat(regions.reasonFor(regions.costing(0, 6).withReplaces(first))).isEqualTo(Reasons.OVER_BUDGET);
+    }
+
+    @Test
+    void notEvenIfItsReplacementComesBeforeTheNewLeaderKnowsTheDate() {
+        Regions regions = new Regions(Regions.withDailyBudget("default", 10));
+        regions.move(0, List.of(), List.of("default"), null);
+        String first = regions.admit(withDurationS(regions.costing(0, 6), 100).withLeaseS(600));
+        Query again = regions.costing(0, 6).withReplaces(first);
+        regions.stage.world.group(0).leader().pause();
+        regions.stage.world.moveDateOn(Duration.ofSeconds(100));
+        regions.stage.world.group(0).elect(1, 0);
+
+        assertThat(regions.reasonFor(again)).isEqualTo(Reasons.OVER_BUDGET);
+    }
+
+    @Test
+    void aShrinkIsAdmittedThoughTheLoanForACheaperPlaceIsLate() {
+        Regions regions = new Regions();
+        String first = regions.admit(regions.pinned(Regions.NA, "na1", 250).withLeaseS(600));
+        regions.admit(regions.pinned(Regions.NA, "na1", 70).withLeaseS(600));
+        regions.stage.world.group(Regions.EU).leader().setHearsCommits(false);
+        List<String> copies = List.of("na1", "eu1");
+        Query smaller = regions.pinned(Regions.NA, "na1", 1)
+                .withInputs(List.of(new Input("", copies, 1e4, 240, 0, false, null, copies)))
+                .withReplaces(first);
+        long sentAt = regions.stage.scheduler.now();
+
+        regions.admit(smaller);
+
+        assertThat(regions.stage.scheduler.now() - sentAt).isBetween(Scheduler.SECOND / 2, 2 * Scheduler.SECOND);
     }
 
     @Test
