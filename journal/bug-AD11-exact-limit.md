@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** The planner gives each part of a split input whole millicores, and drops the last digits of a bill. Where no such rounding fits, the refusal can be retried. The ledger's sums are unchanged, since replicas of two releases must agree on them.
 
-**Limit.** Each link's rate is still rounded up, so a transfer that must be split and needs all of `max_gbps` is one kbit/s over.
+**A second case.** Each link's rate is rounded up too, so a split transfer that needed all of both `max_cores` and `max_gbps` was over one of them. Its parts are now whole in both units.
+If the two amounts have no common divisor of 100 or more, that would move too much of the input, and the query needs one unit more, as the model's rounding says.
 
-**Test.** `TenantLimitsTest.aQueryOfExactlyItsQuotaIsAdmittedHoweverItIsSplit` and `aBillOfExactlyTheBudgetIsAdmitted`. The first case holds.
+**Test.** `TenantLimitsTest.aQueryOfExactlyItsQuotaIsAdmittedHoweverItIsSplit`, `aBillOfExactlyTheBudgetIsAdmitted` and `aTransferOfExactlyBothItsQuotasIsAdmittedThoughItIsSplit`. The first case holds.

@@ -12,6 +12,6 @@ While queries from before a change of guarantees still ran, a newcomer could tak
 
 **What failed.** Keeping back all other tenants' idle guarantees refuses the old tenant as well as the new. The order of the pools' indexes is wrong once an older guarantee is raised.
 
-**Limit.** Each cell reckons the overdraft from gossip. So during such a drain, two cells that admit at the same moment can each take what is left of the shared pool.
+A race between cells during such a drain is open, as [NEW116](bug-NEW116-race-while-a-guarantee-drains.md).
 
 **Test.** `TenantLimitsTest.loweringOneGuaranteeGivesAwayNoOther` and `raisingOneGuaranteeGivesAwayNoOther`. The first case holds.

@@ -10,6 +10,6 @@ A later query of less value took freed cores when the first had another full cop
 
 **Fix.** The alarm goes by what its own plan lacked, and it also stands in the lines of its inputs' other full copies.
 
-**Limit.** A full site that holds no copy, and that the refusal does not name, is tried only after a nap.
+A full site that holds no copy is open, as [NEW117](bug-NEW117-line-at-a-site-with-no-copy.md).
 
 **Test.** `TenantLimitsTest.roomAtEitherCopyGoesToTheFirstInLine`. The first case holds in all four ways.

@@ -12,7 +12,7 @@ The heir could not simply drop it, since a borrower that is only cut off goes on
 
 **Fix.** The lease moves on to the heir's terms (`KeptLoans`). The borrower gets a fresh term from the heir, logs `Entry.PassOn`, and from then on lists the closed index and its pins in each request. Once the heir has written such a term off, it counts only the pins. If the heir is retired in turn, the lease moves on again.
 
-**Test.** `FencesTest.aKeptLoanComesBackWhenItsBorrowerIsLost`, and the two tests after it. No Spin model covers the record.
+**Test.** `FencesTest.aKeptLoanComesBackWhenItsBorrowerIsLost`, and the two tests after it. `testing/spin/loans/pass_on.pml` models the step, with five planted bugs.
 
 **Run again.** The tester's script holds on real processes.
 
@@ -20,4 +20,4 @@ The heir could not simply drop it, since a borrower that is only cut off goes on
 
 **Weighed.** Listing the index before the record is logged would close a gap of one round trip, but a borrower whose site moves again could then be bound to an heir that it no longer asks. A real loan from the heir needs room that is withheld for this very lease.
 
-**Limits.** Only a borrower that lives can pass a loan on. If it is lost before the lender's fence, both ends of the loan are gone, and it must return or be fenced, as in the last release. So must one that was itself the heir, and was lost after it had moved the site on again.
+Only a borrower that lives can pass a loan on. What that leaves is open, as [NEW115](bug-NEW115-loan-not-passed-on.md).

@@ -12,6 +12,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -232,6 +233,42 @@ class TenantLimitsTest {
                 3, at(freed, query("second", "default", 0, 10)).withValue(1e5).withMaxWaitS(60), FOREVER);
         cell.runUntil(12);
         assertThat(cell.results).containsKey("first").doesNotContainKey("second");
+    }
+
+    @Test
+    @KnownBug("NEW117")
+    void soDoesRoomAtASiteWithNoCopy() {
+        start();
+        for (String site : List.of("a", "b")) {
+            cell.submit(1, at(site, query("most-" + site, "other", 0, 90)).withValue(1e6), FOREVER);
+            cell.submit(
+                    1,
+                    at(site, query("rest-" + site, "other", 0, 10)).withValue(1e6),
+                    site.equals("b") ? 9.4 : FOREVER);
+        }
+        Input atA = new Input("", List.of("a"), 1, 10, 0, false, null, null);
+        cell.submit(2, Query.of("first", 600, List.of(atA)).withValue(1e6).withMaxWaitS(60), FOREVER);
+        cell.submit(3, at("b", query("second", "default", 0, 10)).withValue(1e5).withMaxWaitS(60), FOREVER);
+        cell.runUntil(12);
+        assertThat(cell.results).containsKey("first").doesNotContainKey("second");
+    }
+
+    /** It needs both links, and 12 Gbit/s in all. */
+    @ParameterizedTest
+    @CsvSource({"7, 34", "7.001, 34", "6.283, 31", "8.009, 97"})
+    void aTransferOfExactlyBothItsQuotasIsAdmittedThoughItIsSplit(double gbps, double cores) {
+        Topology fork = new Topology(
+                Stream.of("a", "b", "c")
+                        .map(name -> new Site(name, "r", 10, 10))
+                        .toList(),
+                List.of(new Link("a", "b", gbps, 0.01, 5), new Link("a", "c", 9, 0.02, 5)),
+                List.of(new TenantLimit("t", cores, 12.0, null)),
+                null);
+        cell = new OneCell(fork, LearnedPricing.policy());
+        List<Input> input = List.of(Input.of(List.of("a"), 45, cores));
+        cell.submit(1, new Query("q", 30, 1e6, "t", Map.of(), null, 0, null, 30, List.of("b", "c"), false, input), 1);
+        cell.runUntil(3);
+        assertThat(outcome("q")).isEqualTo("admit");
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.tollgate.placement.Tariff;
 import dev.tollgate.placement.Verdict;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -110,7 +111,11 @@ public final class FlowPlanner implements Planner {
     private Verdict place(
             FlowDemand demand, Flow flow, AvailableCapacity room, Costs present, double excess, double value) {
         List<Flow.Part> tidy = Slivers.without(flow, demand, room, present, tally);
-        List<Flow.Part> parts = Stream.of(WholeMillicores.of(tidy, demand, room, tally), tidy)
+        List<Flow.Part> parts = Stream.<Supplier<List<Flow.Part>>>of(
+                        () -> WholeMillicores.of(tidy, demand, room, tally),
+                        () -> WholeMillicores.withWholeKbps(tidy, demand, room, tally),
+                        () -> tidy)
+                .map(Supplier::get)
                 .filter(some -> tenantRoom.holds(some, room))
                 .findFirst()
                 .orElse(flow.parts());

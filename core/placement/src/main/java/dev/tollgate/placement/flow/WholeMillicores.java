@@ -1,8 +1,10 @@
 package dev.tollgate.placement.flow;
 
 import dev.tollgate.placement.AvailableCapacity;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Gives each part of a split input whole millicores. Each site's amount is reserved rounded up, so a query would otherwise
@@ -11,10 +13,35 @@ import java.util.List;
 final class WholeMillicores {
     private static final double NOISE = 1e-6;
 
+    /** Coarser steps would move more of an input than its price allowed for. */
+    private static final long FEWEST_STEPS = 100;
+
     private WholeMillicores() {}
 
     /** The parts of one input stand together. They stay as they are where no rounding fits. */
     static List<Flow.Part> of(List<Flow.Part> flow, FlowDemand demand, AvailableCapacity room, FlowTotals tally) {
+        return inSteps(Commodity::millicores, flow, demand, room, tally);
+    }
+
+    /** Each link's rate is rounded up too. These parts also have whole kbit/s, if the input's two amounts allow that. */
+    static List<Flow.Part> withWholeKbps(
+            List<Flow.Part> flow, FlowDemand demand, AvailableCapacity room, FlowTotals tally) {
+        return inSteps(WholeMillicores::commonSteps, flow, demand, room, tally);
+    }
+
+    private static double commonSteps(Commodity input) {
+        long steps = BigInteger.valueOf(Math.round(input.millicores()))
+                .gcd(BigInteger.valueOf(Math.round(input.kbps())))
+                .longValue();
+        return steps < FEWEST_STEPS ? input.millicores() : steps;
+    }
+
+    private static List<Flow.Part> inSteps(
+            ToDoubleFunction<Commodity> stepsOf,
+            List<Flow.Part> flow,
+            FlowDemand demand,
+            AvailableCapacity room,
+            FlowTotals tally) {
         if (flow.size() == demand.commodities.length) {
             return flow;
         }
@@ -22,11 +49,11 @@ final class WholeMillicores {
         double[] cut = new double[demand.commodities.length];
         for (int index = 0; index < parts.size(); index++) {
             Flow.Part part = parts.get(index);
-            double millicores = demand.commodities[part.column().input].millicores();
-            double whole = Math.floor(part.share() * millicores + NOISE);
+            double steps = stepsOf.applyAsDouble(demand.commodities[part.column().input]);
+            double whole = Math.floor(part.share() * steps + NOISE);
             if (whole >= 1 && runsAtSeveralSites(flow, part)) {
-                cut[part.column().input] += part.share() - whole / millicores;
-                parts.set(index, new Flow.Part(part.column(), whole / millicores));
+                cut[part.column().input] += part.share() - whole / steps;
+                parts.set(index, new Flow.Part(part.column(), whole / steps));
             }
         }
         tally.of(parts);

@@ -11,6 +11,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,38 @@ class FencesTest {
         regions.stage.runFor(30);
 
         assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW115")
+    void alsoWhenThatIsLostBeforeItsLenderIsFenced() {
+        regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.stage.world.group(NA).stop();
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(2);
+        assertThat(regions.ask(AP, new Request.Fence("eu"))).isInstanceOf(Answer.Synced.class);
+        regions.stage.runFor(135);
+
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320)))
+                .as("the room is back")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW115")
+    void alsoWhenThatWasTheHeirAndHasMovedTheSiteOn() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(NA, EUROPE, List.of(), null);
+        regions.loseAndFence(EU);
+        regions.move(AP, EUROPE, List.of(), null);
+        assertThat(regions.keeps(id, 20)).isTrue();
+        regions.stage.world.group(NA).stop();
+        regions.stage.runFor(135);
+
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320)))
+                .as("the room is back")
+                .isTrue();
     }
 
     @Test

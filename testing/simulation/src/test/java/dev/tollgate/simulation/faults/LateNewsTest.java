@@ -78,6 +78,23 @@ class LateNewsTest {
         assertThat(regions.stage.scheduler.now() - between).isLessThanOrEqualTo(2 * (between - start));
     }
 
+    /** Of the site's 320 cores 200 are in use and 100 are guaranteed, so only one of the three may have 20. */
+    @Test
+    @KnownBug("NEW116")
+    void cellsThatRaceWhileAGuaranteeDrainsGiveAwayNoOther() {
+        TenantLimit dashboard = Regions.guaranteed("dashboard", "na1", 100);
+        Regions regions = new Regions(dashboard, Regions.guaranteed("etl", "na1", 200));
+        regions.admit(regions.pinned(NA, "na1", 200).withTenant("etl").withLeaseS(600));
+        regions.setTenants(dashboard, Regions.guaranteed("etl", "na1", 50));
+        for (int cell : List.of(NA, EU, AP)) {
+            regions.stage.submit(regions.pinned(cell, "na1", 20).withLeaseS(600));
+        }
+        regions.stage.runFor(3);
+
+        assertThat(regions.fits(regions.pinned(NA, "na1", 100).withTenant("dashboard")))
+                .isTrue();
+    }
+
     /** What is said to be in use of the site, beyond what is of its pools, would come out of the guarantee. */
     @Test
     void cellsThatRaceForASitesSharedCoresHideNoGuaranteedOne() {
