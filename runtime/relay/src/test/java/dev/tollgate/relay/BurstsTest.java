@@ -2,12 +2,12 @@ package dev.tollgate.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +18,6 @@ class BurstsTest {
     /** All that is sent into a cut comes out at once when it heals. */
     @Test
     @Timeout(120)
-    @KnownBug("SP13")
     void littleIsSentIntoACut(@TempDir Path root) throws Exception {
         Path data = Files.createDirectory(root.resolve("data"));
         Files.write(data.resolve("file"), new byte[5_000_000]);
@@ -29,6 +28,28 @@ class BurstsTest {
             try (InputStream unused = rig.open("c", "q/inputs/0/files/d/file")) {
                 Thread.sleep(5000); // The cut itself.
                 assertThat(wire.sentBytes()).isLessThan(4 * 65_536);
+            }
+        }
+    }
+
+    /** The first read's connection stays open, and no receipt for most of its bytes ever comes. */
+    @Test
+    @Timeout(120)
+    void aDeadConnectionHoldsUpNoOtherRead(@TempDir Path root) throws Exception {
+        Path data = Files.createDirectory(root.resolve("data"));
+        byte[] bytes = new byte[150_000];
+        new Random(1).nextBytes(bytes);
+        Files.write(data.resolve("file"), bytes);
+        List<ExposedFolder> folders = List.of(new ExposedFolder("d", "a", data.toString(), null, null));
+        try (Wire wire = new Wire();
+                ThreeRelays rig = new ThreeRelays(root, folders, 16, wire::leadTo)) {
+            rig.admit("q", KBPS, 600, "abc");
+            try (InputStream unused = rig.open("c", "q/inputs/0/files/d/file")) {
+                while (wire.sentBytes() < 65_536) {
+                    Thread.sleep(10);
+                }
+                wire.heal();
+                assertThat(rig.get("c", "q/inputs/0/files/d/file").body()).isEqualTo(bytes);
             }
         }
     }

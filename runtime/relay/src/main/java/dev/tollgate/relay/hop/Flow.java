@@ -16,6 +16,7 @@ final class Flow {
     private static final ReadRoute.Tally NO_TALLY = new ReadRoute.Tally(0, 0);
 
     final Pacer pacer;
+    final Window window;
 
     private final Map<String, Receiver> receiversBySite = new HashMap<>(2);
 
@@ -55,6 +56,7 @@ final class Flow {
 
     Flow(double bytesPerS) {
         pacer = new Pacer(bytesPerS);
+        window = new Window(pacer);
     }
 
     /** Counts a whole answer before its first byte, so that none is cut short for its size. Null if it does not fit. */

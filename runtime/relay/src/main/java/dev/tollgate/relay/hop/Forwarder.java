@@ -80,7 +80,7 @@ public final class Forwarder {
         Flow flow = flows.acquire(route);
         pump.over().onComplete(over -> flows.release(route));
         Read read = Read.of(request, route, request.path());
-        pump.send(fetch(read, pump.over()).map(content -> counted(content, read, flow)), flow.pacer);
+        pump.send(fetch(read, pump.over()).map(content -> counted(content, read, flow)), flow);
     }
 
     /** Gives the read a slot until it is over, whether its reader is at this site or further on. */
@@ -165,7 +165,10 @@ public final class Forwarder {
     }
 
     private static Future<Content> send(HttpClientRequest request, Future<Void> unwanted) {
-        Future<Content> content = request.send().map(Forwarder::content);
+        Future<Content> content = (request.getMethod().equals(HttpMethod.HEAD)
+                        ? request.send()
+                        : Receipts.promise(request))
+                .map(Forwarder::content);
         unwanted.onComplete(gone -> {
             if (!content.isComplete()) {
                 request.connection().close();

@@ -24,6 +24,19 @@ final class Pacer {
         return (int) Math.max(LEAST_CHUNK_BYTES, Math.min(Pump.MOST_CHUNK_BYTES, bytesPerS * CHUNK_S));
     }
 
+    double burstBytes() {
+        return bytesIn(burstS);
+    }
+
+    double bytesIn(double seconds) {
+        return bytesPerS * seconds;
+    }
+
+    /** The last bytes that were taken did not begin to cross the link before that time. */
+    synchronized void countFrom(double startS, long bytes) {
+        paidUntilS = Math.max(paidUntilS, startS - burstS + bytes / bytesPerS);
+    }
+
     /** The seconds for which these bytes must wait. */
     synchronized double take(int bytes, double nowS) {
         paidUntilS = Math.max(paidUntilS, nowS - burstS) + bytes / bytesPerS;

@@ -36,6 +36,9 @@ public final class Pump {
     private long waitingSinceMs = Monotonic.millis();
     private boolean hasStalled;
 
+    /** Null if no receipts come. */
+    private Window.@Nullable Share share;
+
     Pump(Vertx vertx, HttpServerRequest request) {
         loop = vertx.getOrCreateContext();
         this.request = request;
@@ -70,10 +73,21 @@ public final class Pump {
     }
 
     public void send(Future<Content> content) {
-        send(content, null);
+        sendPaced(content, null);
     }
 
-    void send(Future<Content> content, @Nullable Pacer pacer) {
+    /** To the next stop of a route. */
+    void send(Future<Content> content, Flow flow) {
+        if (Receipts.arePromised(request)) {
+            Window.Share own = flow.window.new Share();
+            share = own;
+            Receipts.listen(request, bytes -> own.hear(bytes, nowS()));
+            over().onComplete(ended -> own.close());
+        }
+        sendPaced(content, flow.pacer);
+    }
+
+    private void sendPaced(Future<Content> content, @Nullable Pacer pacer) {
         content.onComplete(opened -> start(opened, opened.isData() ? pacer : null), fault -> {
             hearStatus(ReadRefusal.statusOf(fault));
             over.tryComplete();
@@ -124,13 +138,18 @@ public final class Pump {
         }
     }
 
+    private static double nowS() {
+        return System.nanoTime() / 1e9;
+    }
+
     /**
-     * Takes a chunk, waits for its turn, and writes it. It goes on only when that has left: Vert.x would queue 16 writes for a
-     * reader that takes nothing, and the link would be spent on them.
+     * Takes a chunk, waits for room and for its turn, and writes it. It goes on only when that has left: Vert.x would queue 16
+     * writes for a reader that takes nothing, and the link would be spent on them.
      */
     private final class Transfer {
         private final Body body;
         private final @Nullable Pacer pacer;
+        private Buffer unsent = Buffer.buffer();
 
         Transfer(Body body, @Nullable Pacer pacer) {
             this.body = body;
@@ -138,7 +157,12 @@ public final class Pump {
         }
 
         void proceed() {
-            if (!over().isComplete()) {
+            if (over().isComplete()) {
+                return;
+            }
+            if (unsent.length() > 0) {
+                offer();
+            } else {
                 waitingSinceMs = Monotonic.millis();
                 body.next(pacer == null ? MOST_CHUNK_BYTES : pacer.chunkBytes())
                         .onComplete(this::take, fault -> abort("its source failed: " + fault.getMessage()));
@@ -147,24 +171,39 @@ public final class Pump {
 
         private void take(Buffer chunk) {
             stopWaiting();
-            if (chunk.length() == 0) {
-                if (over.tryComplete()) {
-                    response.end();
-                }
-                return;
-            }
-            double waitS = pacer == null ? 0 : pacer.take(chunk.length(), System.nanoTime() / 1e9);
-            if (waitS > 0) {
-                loop.owner().setTimer((long) Math.ceil(1000 * waitS), timer -> write(chunk));
-            } else {
-                loop.runOnContext(now -> write(chunk));
+            if (chunk.length() > 0) {
+                unsent = chunk;
+                proceed();
+            } else if (over.tryComplete()) {
+                response.end();
             }
         }
 
-        private void write(Buffer chunk) {
-            if (!over().isComplete()) {
-                response.write(chunk).onComplete(written -> proceed(), fault -> dropReader());
+        private void offer() {
+            int wanted = unsent.length();
+            int bytes = share == null ? wanted : share.room(wanted, () -> loop.runOnContext(now -> proceed()));
+            if (bytes == 0) {
+                return;
             }
+            double waitS = pacer == null ? 0 : pacer.take(bytes, nowS());
+            if (waitS > 0) {
+                loop.owner().setTimer((long) Math.ceil(1000 * waitS), timer -> write(bytes));
+            } else {
+                loop.runOnContext(now -> write(bytes));
+            }
+        }
+
+        private void write(int bytes) {
+            if (over().isComplete()) {
+                return;
+            }
+            if (share != null && !share.trySend(bytes, nowS())) {
+                offer();
+                return;
+            }
+            Buffer part = unsent.slice(0, bytes);
+            unsent = unsent.slice(bytes, unsent.length());
+            response.write(part).onComplete(written -> proceed(), fault -> dropReader());
         }
     }
 }

@@ -23,6 +23,7 @@ final class UpstreamBody implements Body {
     private static final int LAST_BYTES = 18 * MOST_PIECE_BYTES;
 
     private final HttpClientResponse response;
+    private final Receipts receipts;
     private final Queue<Buffer> pieces = new ArrayDeque<>();
     private int queuedBytes;
     private long unheardBytes;
@@ -36,13 +37,16 @@ final class UpstreamBody implements Body {
         String length = response.getHeader("Content-Length");
         unheardBytes = length == null ? Long.MAX_VALUE : Long.parseLong(length);
         this.response = response;
+        receipts = new Receipts(response.request());
         response.handler(this::hear).exceptionHandler(this::fail).endHandler(end -> {
             ended = true;
+            receipts.end();
             give();
         });
     }
 
     private void hear(Buffer piece) {
+        receipts.count(piece.length());
         pieces.add(piece);
         queuedBytes += piece.length();
         unheardBytes -= piece.length();

@@ -1,0 +1,15 @@
+# NEW122. After a cut, a long link's burst can exceed 0.1 s of the rate
+
+Status: open
+
+A developer that was a model found it while fixing [SP13](bug-SP13-burst-after-cut.md), of which it is the rest. It was seen only on a simulated link.
+
+Where a round trip takes more than 50 ms, a healed link can carry a round trip's worth of a query's rate at once, and half a burst more. That is 0.21 s of the rate at 160 ms, where 0.1 s is promised.
+It does not grow with the length of the cut, and the query then sends nothing for a round trip.
+
+**Cause.** A sender learns of a cut no sooner than a round trip after it. All that it sent meanwhile crosses when the link heals.
+
+**Why it stays.** A window of one burst would end it. But a flow carries at most one window in each round trip, so at 160 ms a fast one would never get more than 62% of the rate that it
+reserved, cut or no cut, and its query would outlast its declared time. No window gives both.
+
+**Expected failure.** `WindowTest.noMoreThanABurstFollowsACutOfALongLink`. `onALongLinkItIsWhatTheLinkHoldsAndHalfABurst` holds the present bound.

@@ -1,0 +1,120 @@
+package dev.tollgate.relay.hop;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a flow from running ahead of its {@link Receipts}. What is written into a cut link, or to a stalled reader, waits in
+ * buffers that later empty at the link's speed, so it must be no more than a burst. It reads no clock.
+ *
+ * <p>A receipt for one write vouches for the link up to that write, whichever read it belongs to. So a read that is stalled,
+ * or whose connection is dead, holds up no other.
+ */
+final class Window {
+    /** What a read with nothing on its way may always send, to learn whether the link works. */
+    static final int PROBE_BYTES = 1;
+
+    /** A first receipt that takes longer has met a fault. */
+    private static final double LONGEST_ROUND_TRIP_S = 1;
+
+    /** It takes the flow's bytes from {@code start} to {@code end}, and its read's up to {@code readEnd}. */
+    private record Write(long start, long end, long readEnd, double atS) {}
+
+    private final Pacer pacer;
+    private final Set<Share> waiting = new LinkedHashSet<>();
+    private long sentBytes;
+    private long confirmedBytes;
+    private double quickestReceiptS = Double.POSITIVE_INFINITY;
+
+    Window(Pacer pacer) {
+        this.pacer = pacer;
+    }
+
+    /** One read's part. */
+    final class Share {
+        private final Queue<Write> unheard = new ArrayDeque<>();
+        private long readBytes;
+        private int wantedBytes;
+        private @Nullable Runnable wake;
+
+        /** How many of those bytes may go now, which may be only a probe. After a 0, some thread runs {@code onRoom} once there is more. */
+        int room(int bytes, Runnable onRoom) {
+            synchronized (Window.this) {
+                int room = room(bytes);
+                if (room == 0) {
+                    wantedBytes = bytes;
+                    wake = onRoom;
+                    waiting.add(this);
+                }
+                return room;
+            }
+        }
+
+        /** False if other reads have taken the room meanwhile. */
+        boolean trySend(int bytes, double nowS) {
+            synchronized (Window.this) {
+                if (room(bytes) < bytes) {
+                    return false;
+                }
+                readBytes += bytes;
+                unheard.add(new Write(sentBytes, sentBytes + bytes, readBytes, nowS));
+                sentBytes += bytes;
+                return true;
+            }
+        }
+
+        /** The next stop has had that many of this read's bytes. */
+        void hear(long heardBytes, double nowS) {
+            synchronized (Window.this) {
+                while (!unheard.isEmpty() && unheard.element().readEnd <= heardBytes) {
+                    confirm(unheard.remove(), nowS);
+                }
+                waiting.removeIf(Share::tryWake);
+            }
+        }
+
+        /** Receipts for its last writes may still come. */
+        void close() {
+            synchronized (Window.this) {
+                waiting.remove(this);
+            }
+        }
+
+        private int room(int bytes) {
+            Write oldest = unheard.peek();
+            long from = oldest == null ? confirmedBytes : Math.min(confirmedBytes, oldest.start);
+            int part = (int) Math.min(bytes, pacer.burstBytes() / 2);
+            return sentBytes + part - from <= sizeBytes() ? part : oldest == null ? PROBE_BYTES : 0;
+        }
+
+        private boolean tryWake() {
+            if (wake == null || room(wantedBytes) == 0) {
+                return false;
+            }
+            wake.run();
+            return true;
+        }
+    }
+
+    private void confirm(Write write, double nowS) {
+        quickestReceiptS = Math.min(quickestReceiptS, nowS - write.atS);
+        if (write.end > confirmedBytes) {
+            // If they were held up, they have only just crossed, and no second burst may follow them.
+            pacer.countFrom(nowS - roundTripS(), sentBytes - confirmedBytes);
+            confirmedBytes = write.end;
+        }
+    }
+
+    /** One burst. A long link needs more to carry its rate: what it holds, and some for late receipts. */
+    private double sizeBytes() {
+        return Math.max(pacer.burstBytes(), pacer.bytesIn(roundTripS()) + pacer.burstBytes() / 2);
+    }
+
+    /** The least that has been seen, since the others include waits in the buffers. */
+    private double roundTripS() {
+        return quickestReceiptS <= LONGEST_ROUND_TRIP_S ? quickestReceiptS : 0;
+    }
+}
