@@ -58,8 +58,11 @@ record Refusals(Trial trial, Analyst analyst) {
         Path added = Files.createDirectory(shard.resolve("day=1"));
         refused("SELECT count(*) FROM parquet.`" + parcels + "/origin=*`", "sees nothing in");
         Files.delete(added);
+        refused(Cells.TEXT_FILE.of(parcels + "/origin=*"), "is kept at [sin]");
+        analyst.rows("CREATE TEMPORARY VIEW early (id BIGINT) USING parquet OPTIONS (path '" + parcels + "')");
         Files.delete(shard);
         Files.move(elsewhere, shard);
+        refused("SELECT count(*) FROM early", "Make the view or DataFrame again");
         same("SELECT count(*) FROM parquet.`" + parcels + "`", Set.of("fra", "sin"));
     }
 
@@ -103,6 +106,7 @@ record Refusals(Trial trial, Analyst analyst) {
         refused("SELECT *" + AT_SIN + " LIMIT 3", stay);
         refused(create("written/taken") + "SELECT *" + AT_SIN + " AND celsius = 1", stay);
         refused("SELECT size(collect_list(checksum))" + AT_SIN + " AND celsius = 1", stay);
+        refused("SELECT count(*), size(collect_list(DISTINCT checksum))" + AT_SIN + " AND celsius = 1", stay);
         refused("SELECT count(*) FROM readings WHERE day = 1", "readings-iad may reach only [iad]");
         same("SELECT seq, count(*), avg(celsius)" + AT_SIN + " GROUP BY 1 ORDER BY 1", Set.of("fra", "sin"));
         // Such a join looks for unmatched rows by a job of its own, which the driver must see.

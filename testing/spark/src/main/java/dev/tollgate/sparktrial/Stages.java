@@ -12,10 +12,11 @@ import org.apache.commons.lang3.function.Failable;
 /** A statement reserves one stage at a time, so it fits however many fragments it has. Once begun, it is not refused. */
 record Stages(Trial trial, Analyst analyst) {
     private static final String AT_SIN = " FROM readings WHERE origin = 'sin' AND day = 1";
+    private static final String COUNT = "SELECT count(*)" + AT_SIN;
     private static final String OTHER_TENANT = "other";
 
-    /** Longer than a stage's wait and the client's patience together. */
-    private static final int OUTAGE_S = 50;
+    /** The 10 s for which Tollgate may be out of reach, and some for a busy machine. The stage's own wait is longer. */
+    private static final int MOST_OUTAGE_S = 18;
 
     void run(boolean shortForm) throws Exception {
         analyst.rows("SET spark.tollgate.maxWaitSeconds = 0");
@@ -25,11 +26,11 @@ record Stages(Trial trial, Analyst analyst) {
         }
         finishes("a tenant that may hold two cores", Driver.loggedInAs(Estate.SMALL_TENANT) + branches(3));
         coresOrLinks();
-        homeIsFull("the driver's site is full", 0);
+        homeIsFull();
         overBudgetBeforeItBegins();
         if (!shortForm) {
             quotaIsTakenHalfway();
-            homeIsFull("Tollgate is down between two stages", OUTAGE_S);
+            downBetweenStages();
         }
         analyst.rows("RESET spark.tollgate.maxWaitSeconds");
     }
@@ -54,20 +55,34 @@ record Stages(Trial trial, Analyst analyst) {
         }
     }
 
-    private void homeIsFull(String label, int outageS) throws Exception {
-        String sql = "SELECT count(*)" + AT_SIN;
-        trial.estate.bill("");
+    private void homeIsFull() throws Exception {
         String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
-        CompletableFuture<Analyst.Reply> running = analyst.send(label, sql);
+        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("the driver's site is full");
+        trial.estate.tollgate("cancel", other);
+        check(running.join(), COUNT);
+    }
+
+    private void downBetweenStages() throws Exception {
+        String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
+        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("Tollgate is down between two stages");
+        trial.estate.kill("replica|agent", ".*");
+        long downNanos = System.nanoTime();
+        String error = running.join().error();
+        long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - downNanos);
+        System.out.printf("%n== Tollgate is down between two stages%n   after %d s: %s%n", seconds, error);
+        trial.checks.that(error.contains("Tollgate cannot be reached"), "it did not fail for that");
+        trial.checks.that(seconds >= 8 && seconds <= MOST_OUTAGE_S, "it did not fail after about 10 s");
+        trial.estate.tollgate("up");
+        trial.estate.tollgate("cancel", other);
+        finishes("the same statement, once Tollgate is back", COUNT);
+    }
+
+    private CompletableFuture<Analyst.Reply> keptFromItsLastStage(String label) throws Exception {
+        trial.estate.bill("");
+        CompletableFuture<Analyst.Reply> running = analyst.send(label, COUNT);
         Processes.await("its last stage to be rejected", () -> rejections(label) > 0 || running.isDone());
         trial.checks.that(new Bill(trial.estate.events(), label).admissions.size() == 1, "it had not begun");
-        if (outageS > 0) {
-            trial.estate.kill("replica|agent", ".*");
-            TimeUnit.SECONDS.sleep(outageS);
-            trial.estate.tollgate("up");
-        }
-        trial.estate.tollgate("cancel", other);
-        check(running.join(), sql);
+        return running;
     }
 
     private void overBudgetBeforeItBegins() throws Exception {
