@@ -34,6 +34,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -210,8 +211,8 @@ public final class Replica implements AutoCloseable {
         consensus.witnessed(node, entry, stamp);
     }
 
-    /** The sites that are retired or another cell's, as far as this replica knows. */
-    public Set<String> otherSites() {
+    /** The sites whose nodes a starting cell does not wait for. Empty until the cell has reached feature level 2. */
+    public Optional<Set<String>> otherSites() {
         return consensus.otherSites();
     }
 

@@ -24,6 +24,7 @@ import dev.tollgate.transport.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -125,7 +126,7 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-    public Set<String> otherSites() {
+    public Optional<Set<String>> otherSites() {
         return replica.otherSites();
     }
 

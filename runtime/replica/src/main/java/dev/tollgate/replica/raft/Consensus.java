@@ -17,6 +17,7 @@ import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -215,8 +216,8 @@ public final class Consensus implements AutoCloseable {
         engine.participant.witnesses.heard(node, entry, stamp);
     }
 
-    /** The sites that are retired or another cell's, as far as this replica knows. */
-    public Set<String> otherSites() {
+    /** The sites whose nodes a starting cell does not wait for. Empty until the cell has reached feature level 2. */
+    public Optional<Set<String>> otherSites() {
         return engine.machine.otherSites();
     }
 

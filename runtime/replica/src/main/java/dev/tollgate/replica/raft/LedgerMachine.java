@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -125,7 +126,7 @@ final class LedgerMachine extends BaseStateMachine {
         return terms;
     }
 
-    Set<String> otherSites() {
+    Optional<Set<String>> otherSites() {
         return otherSites.names();
     }
 
@@ -193,7 +194,7 @@ final class LedgerMachine extends BaseStateMachine {
             listener.lost(batch.epoch());
         } else {
             now.activity.applied(batch);
-            otherSites.follow(applied.books().estate());
+            otherSites.follow(applied.books().estate(), applied.books()::fenced);
             listener.applied(applied);
         }
         if (now.schedule.applied(bytes.size())) {

@@ -1,58 +1,78 @@
 package dev.tollgate.replica.store;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sites that are retired or another cell's, whose nodes a starting cell does not wait for. They have a file of their
- * own, since a start applies nothing before that wait. An old folder knows no newer site, and so waits for it.
+ * The sites whose nodes a starting cell does not wait for: the retired, another cell's, and those that it has from a
+ * fenced cell, which may have been lost with that. They have a file of their own, since a start applies nothing before
+ * that wait. An old folder knows no newer site, and so waits for it.
  */
 public final class OtherSites {
-    private record Stored(Set<String> names) {}
+    /** @param version of the topology, so that replaying the log does not take the file back */
+    private record Stored(long version, Set<String> names) {}
 
     private final DataFolder data;
-    private volatile Set<String> names;
+    private volatile @Nullable Stored stored;
     private @Nullable Estate followed;
+    private long fencedCells;
 
     public OtherSites(DataFolder data, Estate founding) throws IOException {
         this.data = data;
         try {
-            names = CheckedFile.read(data.otherSitesFile(), Stored.class).names;
-        } catch (NoSuchFileException | DamagedFileException untilTheLogGivesThem) {
-            names = in(founding);
+            stored = CheckedFile.read(data.otherSitesFile(), Stored.class);
+        } catch (NoSuchFileException notYetWritten) {
+            stored = founding.hasLevel(FeatureLevel.TWO) ? in(founding, cell -> false) : null;
+        } catch (DamagedFileException untilTheLogGivesThem) {
+            stored = in(founding, cell -> false);
         }
     }
 
-    public Set<String> names() {
-        return names;
+    /** Empty below feature level 2, where nodes may be of a release that stores nothing of what it has seen. */
+    public Optional<Set<String>> names() {
+        return Optional.ofNullable(stored).map(Stored::names);
     }
 
-    /** It writes only when they change. One thread makes all the calls. */
+    /** It writes only when the topology or the fences change. One thread makes all the calls. */
     @SuppressWarnings("ReferenceEquality") // An estate is replaced whenever it changes.
-    public void follow(Estate estate) throws IOException {
-        if (estate == followed) {
+    public void follow(Estate estate, IntPredicate fenced) throws IOException {
+        long fencedNow = IntStream.range(0, estate.cellCount()).filter(fenced).count();
+        if (!estate.hasLevel(FeatureLevel.TWO) || (estate == followed && fencedNow == fencedCells)) {
             return;
         }
-        Set<String> now = in(estate);
-        if (!now.equals(names)) {
-            Folders.replace(data.otherSitesFile(), draft -> CheckedFile.write(draft, new Stored(now)));
-            names = now;
+        Stored before = stored;
+        Stored now = in(estate, fenced);
+        if (before == null || (now.version >= before.version && !now.equals(before))) {
+            Folders.replace(data.otherSitesFile(), draft -> CheckedFile.write(draft, now));
+            stored = now;
         }
         followed = estate;
+        fencedCells = fencedNow;
     }
 
-    private Set<String> in(Estate estate) {
+    private Stored in(Estate estate, IntPredicate fenced) {
         int cell = estate.cellIndex(data.identity().cell());
-        return IntStream.range(0, estate.siteCount())
-                .filter(site ->
-                        estate.cellOfSite(site) != cell || estate.site(site).state() == Site.State.RETIRED)
-                .mapToObj(site -> estate.site(site).name())
-                .collect(Collectors.toUnmodifiableSet());
+        Set<String> bequeathed = estate.moves().stream()
+                .filter(move -> fenced.test(move.formerOwner()))
+                .map(move -> estate.resource(move.to()).name())
+                .collect(Collectors.toSet());
+        return new Stored(
+                estate.charter().version(),
+                IntStream.range(0, estate.siteCount())
+                        .filter(site -> estate.cellOfSite(site) != cell
+                                || estate.site(site).state() == Site.State.RETIRED
+                                || bequeathed.contains(
+                                        estate.resource(estate.compute(site)).name()))
+                        .mapToObj(site -> estate.site(site).name())
+                        .collect(Collectors.toUnmodifiableSet()));
     }
 }

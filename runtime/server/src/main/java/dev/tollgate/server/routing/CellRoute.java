@@ -82,7 +82,7 @@ final class CellRoute {
             BulkyMessages unsent,
             Sightings sightings) {
         this.sightings = sightings;
-        recalled = sightings.of(cell, cellName);
+        recalled = sightings.of(cell);
         seen.set(recalled);
         this.unsent = unsent;
         this.cell = cell;
@@ -258,7 +258,7 @@ final class CellRoute {
     private void witness(Envelope.@Nullable Commit committed) {
         if (committed != null && committed.follows(seen.get())) {
             seen.updateAndGet(before -> committed.follows(before) ? committed : before);
-            sightings.note(cellName, committed);
+            sightings.note(committed);
         }
     }
 

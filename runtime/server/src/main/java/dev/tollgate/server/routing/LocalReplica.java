@@ -11,6 +11,7 @@ import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -66,9 +67,9 @@ public interface LocalReplica extends AutoCloseable {
     /** A node has seen that entry of the cell's log committed. */
     default void witnessed(String node, Position entry, long stamp) {}
 
-    /** The sites that are retired or another cell's, as far as this replica knows. */
-    default Set<String> otherSites() {
-        return Set.of();
+    /** The sites whose nodes a starting cell does not wait for. Empty until the cell has reached feature level 2. */
+    default Optional<Set<String>> otherSites() {
+        return Optional.of(Set.of());
     }
 
     /** The other nodes have had their say since this one started. */

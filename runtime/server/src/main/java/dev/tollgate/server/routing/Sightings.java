@@ -17,6 +17,8 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,11 +35,11 @@ public final class Sightings implements AutoCloseable {
 
     private final Path file;
     private final String cluster;
+    private final long foundingVersion;
 
-    /** By the cell's Raft group, which differs in a cluster of another topology. Their cell numbers are not stored. */
-    private final Map<String, Envelope.Commit> furthest = new ConcurrentSkipListMap<>();
+    /** By the cell's number, which it keeps for ever. */
+    private final Map<Integer, Envelope.Commit> furthest = new ConcurrentSkipListMap<>();
 
-    private final Map<String, String> groups = new ConcurrentSkipListMap<>();
     private final ScheduledThreadPoolExecutor writer =
             new ScheduledThreadPoolExecutor(1, Threads.named("sightings"), new ThreadPoolExecutor.DiscardPolicy());
     private final AtomicBoolean due = new AtomicBoolean();
@@ -48,6 +50,7 @@ public final class Sightings implements AutoCloseable {
     public Sightings(Path file, ClusterConfig founding) {
         this.file = file;
         cluster = Identity.of(founding, "").cluster();
+        foundingVersion = founding.version();
         try {
             if (Files.exists(file)) {
                 Files.readAllLines(file, ISO_8859_1).forEach(this::recall);
@@ -59,31 +62,39 @@ public final class Sightings implements AutoCloseable {
                 writer.scheduleWithFixedDelay(this::sync, SYNC_EVERY_MS, SYNC_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** The file is written in place, so a power loss may tear a line. */
+    /**
+     * The file is written in place, so a power loss may tear a line. A line of another founding is of another cluster,
+     * unless the present founding is a later one, which an agent is given whenever a cell is added.
+     */
     private void recall(String line) {
         String[] words = line.split(" ", -1);
-        if (words.length == 5 && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))) {
-            furthest.put(words[0], new Envelope.Commit(0, number(words[1]), number(words[2]), number(words[3])));
+        if (words.length == 7
+                && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))
+                && (words[0].equals(cluster) || number(words[1]) < foundingVersion)) {
+            keep(new Envelope.Commit((int) number(words[2]), number(words[3]), number(words[4]), number(words[5])));
         }
     }
 
-    Envelope.@Nullable Commit of(int cell, String name) {
-        Envelope.Commit seen = furthest.get(group(name));
-        return seen == null ? null : new Envelope.Commit(cell, seen.term(), seen.index(), seen.stamp());
+    Envelope.@Nullable Commit of(int cell) {
+        return furthest.get(cell);
     }
 
-    void note(String cell, Envelope.Commit seen) {
-        furthest.merge(group(cell), seen, (before, now) -> now.follows(before) ? now : before);
+    void note(Envelope.Commit seen) {
+        keep(seen);
         if (!due.getAndSet(true)) {
             long pauseNanos = writtenNanos + LEAST_PAUSE_NANOS - System.nanoTime();
             Future<?> unused = writer.schedule(this::write, pauseNanos, TimeUnit.NANOSECONDS);
         }
     }
 
-    private String group(String cell) {
-        return groups.computeIfAbsent(
-                cell,
-                name -> new Identity(Identity.FORMAT, cluster, name).group().toString());
+    private void keep(Envelope.Commit seen) {
+        furthest.merge(seen.cell(), seen, (before, now) -> now.follows(before) ? now : before);
+    }
+
+    private String line(Envelope.Commit seen) {
+        return checked(LongStream.of(foundingVersion, seen.cell(), seen.term(), seen.index(), seen.stamp())
+                .mapToObj(Sightings::hex)
+                .collect(Collectors.joining(" ", cluster + " ", "")));
     }
 
     private synchronized void write() {
@@ -91,12 +102,10 @@ public final class Sightings implements AutoCloseable {
         if (!due.getAndSet(false)) {
             return;
         }
-        StringBuilder text = new StringBuilder();
-        furthest.forEach((group, seen) -> text.append(
-                        checked(String.join(" ", group, hex(seen.term()), hex(seen.index()), hex(seen.stamp()))))
-                .append('\n'));
+        String text = furthest.values().stream().map(seen -> line(seen) + "\n").collect(Collectors.joining());
         try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
-            out.write(text.toString().getBytes(ISO_8859_1));
+            out.write(text.getBytes(ISO_8859_1));
+            out.setLength(text.length());
             unsynced = true;
         } catch (IOException fault) {
             warn(fault);

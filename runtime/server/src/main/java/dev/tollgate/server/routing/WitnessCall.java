@@ -3,9 +3,11 @@ package dev.tollgate.server.routing;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig.Peer;
+import dev.tollgate.transport.NodeConfig.Role;
 import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -40,7 +42,7 @@ final class WitnessCall {
     void start(
             Vertx vertx,
             Supplier<List<Peer>> listed,
-            Supplier<Set<String>> otherSites,
+            Supplier<Optional<Set<String>>> otherSites,
             Consumer<String> call,
             Consumer<Hearing> tell) {
         long deadlineMs = Monotonic.millis() + WAIT_MS;
@@ -64,23 +66,34 @@ final class WitnessCall {
     /**
      * Waiting for every node would let any dead machine keep the cell down after a power failure. So a silent one is given
      * up once another has run throughout, or half of the cell's sites have told what they had stored. If none of its own
-     * sites' nodes is silent, there is nobody left who is likely to know more.
+     * agents is silent, there is nobody left who is likely to know more.
+     *
+     * @param otherSites empty in a cell that is not yet upgraded. Its agents may have stored nothing, and it does not know
+     *     which of them are gone for good, so one is enough.
      */
-    Hearing hearing(List<Peer> nodes, Set<String> otherSites, boolean timeIsUp) {
+    Hearing hearing(List<Peer> nodes, Optional<Set<String>> otherSites, boolean timeIsUp) {
         if (nodes.stream().allMatch(this::isHeard)) {
             return Hearing.ENOUGH;
         }
         if (!timeIsUp) {
             return Hearing.NOT_YET;
         }
-        List<Peer> near =
-                nodes.stream().filter(node -> !otherSites.contains(node.site())).toList();
-        List<Peer> own = near.isEmpty() ? nodes : near;
+        List<Peer> agents =
+                nodes.stream().filter(node -> node.role() == Role.AGENT).toList();
+        boolean enough = heard.containsValue(Memory.LIVE)
+                || otherSites
+                        .map(others -> hasHeardOwnSites(agents, others))
+                        .orElseGet(() -> agents.stream().anyMatch(this::isHeard));
+        return enough ? Hearing.ENOUGH : Hearing.ASKED;
+    }
+
+    private boolean hasHeardOwnSites(List<Peer> agents, Set<String> otherSites) {
+        List<Peer> near = agents.stream()
+                .filter(node -> !otherSites.contains(node.site()))
+                .toList();
+        List<Peer> own = near.isEmpty() ? agents : near;
         long recalling = countSites(own.stream().filter(node -> heard.get(node.name()) == Memory.STORED));
-        boolean half = 2 * recalling >= countSites(own.stream());
-        return heard.containsValue(Memory.LIVE) || half || own.stream().allMatch(this::isHeard)
-                ? Hearing.ENOUGH
-                : Hearing.ASKED;
+        return 2 * recalling >= countSites(own.stream()) || own.stream().allMatch(this::isHeard);
     }
 
     private static long countSites(Stream<Peer> nodes) {

@@ -23,22 +23,49 @@ class SightingsTest {
     @Test
     void theFurthestOutlastsARestartButIsNotHeldAgainstAnotherCluster() {
         try (Sightings before = open(10)) {
-            before.note("eu", SEEN);
-            before.note("eu", new Envelope.Commit(2, 7, 900, 3));
+            before.note(SEEN);
+            before.note(new Envelope.Commit(2, 7, 900, 3));
         }
 
         try (Sightings after = open(10);
                 Sightings other = open(11)) {
-            assertThat(after.of(2, "eu")).isEqualTo(SEEN);
-            assertThat(after.of(0, "us")).isNull();
-            assertThat(other.of(2, "eu")).isNull();
+            assertThat(after.of(2)).isEqualTo(SEEN);
+            assertThat(after.of(0)).isNull();
+            assertThat(other.of(2)).isNull();
+        }
+    }
+
+    @Test
+    void anAgentRemembersThroughTheNewFoundingThatAnAddedCellBrings() {
+        try (Sightings before = open(10)) {
+            before.note(SEEN);
+        }
+
+        try (Sightings after = open(founding(10).amend(topology(11)))) {
+            assertThat(after.of(2)).isEqualTo(SEEN);
+        }
+    }
+
+    @Test
+    void norDoesALaterFoundingBringAnotherClustersSightingsBack() {
+        try (Sightings before = open(10)) {
+            before.note(new Envelope.Commit(0, 1, 1, 1));
+            before.note(SEEN);
+        }
+        try (Sightings other = open(11)) {
+            other.note(new Envelope.Commit(0, 1, 2, 5));
+        }
+
+        try (Sightings after = open(founding(11).amend(topology(12)))) {
+            assertThat(after.of(0)).isEqualTo(new Envelope.Commit(0, 1, 2, 5));
+            assertThat(after.of(2)).isNull();
         }
     }
 
     @Test
     void aDamagedLineIsForgotten() throws IOException {
         try (Sightings before = open(10)) {
-            before.note("eu", SEEN);
+            before.note(SEEN);
         }
         byte[] whole = Files.readAllBytes(folder.resolve("seen"));
         for (int at = 0; at < whole.length; at++) {
@@ -47,7 +74,7 @@ class SightingsTest {
             Files.write(folder.resolve("seen"), damaged);
 
             try (Sightings after = open(10)) {
-                assertThat(after.of(2, "eu")).as("byte %d", at).isNull();
+                assertThat(after.of(2)).as("byte %d", at).isNull();
             }
         }
     }
@@ -57,18 +84,27 @@ class SightingsTest {
         Files.createDirectory(folder.resolve("seen"));
 
         try (Sightings sightings = open(10)) {
-            sightings.note("eu", SEEN);
+            sightings.note(SEEN);
 
-            assertThat(sightings.of(2, "eu")).isEqualTo(SEEN);
+            assertThat(sightings.of(2)).isEqualTo(SEEN);
         }
     }
 
     private Sightings open(int cores) {
+        return open(founding(cores));
+    }
+
+    private Sightings open(ClusterConfig founding) {
+        return new Sightings(folder.resolve("seen"), founding);
+    }
+
+    private static ClusterConfig founding(int cores) {
+        return ClusterConfig.found(topology(cores), List.of(new Cell("eu", List.of("a"), List.of("a"))));
+    }
+
+    private static Topology topology(int cores) {
         String text =
                 "{\"sites\": [{\"name\": \"a\", \"region\": \"r\", \"servers\": 1, \"cores_per_server\": %d}], \"links\": []}";
-        Topology topology = Json.parse(text.formatted(cores).getBytes(StandardCharsets.UTF_8), Topology.class);
-        return new Sightings(
-                folder.resolve("seen"),
-                ClusterConfig.found(topology, List.of(new Cell("eu", List.of("a"), List.of("a")))));
+        return Json.parse(text.formatted(cores).getBytes(StandardCharsets.UTF_8), Topology.class);
     }
 }

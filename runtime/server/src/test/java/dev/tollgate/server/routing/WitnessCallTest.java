@@ -9,6 +9,7 @@ import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,29 @@ class WitnessCallTest {
 
     @Test
     void aCellWithNoSiteOfItsOwnCountsAll() {
-        assertThat(call.hearing(NODES, Set.of("a", "b", "c", "far"), true)).isEqualTo(Hearing.ASKED);
+        assertThat(call.hearing(NODES, Optional.of(Set.of("a", "b", "c", "far")), true))
+                .isEqualTo(Hearing.ASKED);
+    }
+
+    @Test
+    void aLostCellsReplicaAtOneOfTheSitesIsNotAwaited() {
+        NodeConfig.Peer lost =
+                new NodeConfig.Peer("lost", NodeConfig.Role.REPLICA, "a", "sa", "127.0.0.1:1", "127.0.0.1:2", null);
+        Stream.of("a", "b", "c").forEach(node -> call.heard(node, Memory.NONE));
+
+        assertThat(call.hearing(
+                        Stream.concat(NODES.stream(), Stream.of(lost)).toList(), Optional.of(Set.of("far")), true))
+                .isEqualTo(Hearing.ENOUGH);
+    }
+
+    @Test
+    void aCellThatIsNotYetUpgradedWaitsForOneAgent() {
+        assertThat(call.hearing(NODES, Optional.empty(), true)).isEqualTo(Hearing.ASKED);
+
+        call.heard("a", Memory.NONE);
+
+        assertThat(call.hearing(NODES, Optional.empty(), false)).isEqualTo(Hearing.NOT_YET);
+        assertThat(call.hearing(NODES, Optional.empty(), true)).isEqualTo(Hearing.ENOUGH);
     }
 
     /** The machines that answer were rolled back whole. They say just what they would after a power failure. */
@@ -92,6 +115,6 @@ class WitnessCallTest {
     }
 
     private Hearing hearing(boolean timeIsUp) {
-        return call.hearing(NODES, Set.of("far"), timeIsUp);
+        return call.hearing(NODES, Optional.of(Set.of("far")), timeIsUp);
     }
 }
