@@ -6,10 +6,14 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryList;
 import dev.tollgate.model.QueryRecord;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +67,7 @@ final class ClientLeases implements RouterLeases {
     }
 
     private final TollgateClient client;
+    private final AtomicLong failures = new AtomicLong();
     private @Nullable CompletableFuture<Capacities> capacities;
     private long capacitiesNanos;
 
@@ -97,19 +102,32 @@ final class ClientLeases implements RouterLeases {
     }
 
     @Override
+    public CompletableFuture<QueryList> running(@Nullable String cursor) {
+        String path = "/v1/queries?state=running&limit=1000"
+                + (cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
+        return client.request("GET", path, null, QueryList.class);
+    }
+
+    @Override
+    public long failures() {
+        return failures.get();
+    }
+
+    @Override
     public void complete(String id, @Nullable Actual actual) {
-        logFailure(id, client.complete(id, actual));
+        noteFailure(id, client.complete(id, actual));
     }
 
     @Override
     public void cancel(String id) {
-        logFailure(id, client.cancel(id));
+        noteFailure(id, client.cancel(id));
     }
 
-    private static void logFailure(String id, CompletableFuture<QueryRecord> release) {
+    private void noteFailure(String id, CompletableFuture<QueryRecord> release) {
         var unused = release.whenComplete((record, fault) -> {
             if (fault != null) {
-                LOG.warn("{} was not released, and will expire: {}", id, fault.getMessage());
+                failures.incrementAndGet();
+                LOG.warn("{} was not released, and will be once Tollgate answers: {}", id, fault.getMessage());
             }
         });
     }

@@ -80,6 +80,7 @@ final class Router {
     private final RouterConfig config;
     private final Supplier<Catalog> catalog;
     private final RouterLeases leases;
+    private final LeaseIds ids;
     private final Learner learner;
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
@@ -91,6 +92,7 @@ final class Router {
             RouterConfig config,
             Supplier<Catalog> catalog,
             RouterLeases leases,
+            LeaseIds ids,
             Sizes sizes,
             StartGate gate,
             Map<String, SiteWatch> watches,
@@ -98,6 +100,7 @@ final class Router {
         this.config = config;
         this.catalog = catalog;
         this.leases = leases;
+        this.ids = ids;
         learner = new Learner(sizes);
         this.gate = gate;
         this.watches = watches;
@@ -222,7 +225,7 @@ final class Router {
 
     private CompletableFuture<Route> enter(Post post, List<String> able, Capacities capacities) {
         double leaseS = leaseS(post.statement.user(), capacities);
-        String id = LeaseIds.fresh(leaseS);
+        String id = ids.fresh(leaseS);
         StatementDemand demand = new StatementDemand(config, post.residency.catalog(), learner);
         Function<List<String>, Query> at =
                 sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);

@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryList;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,12 @@ interface RouterLeases {
 
     CompletableFuture<Held> resume(String id);
 
-    /** If this or {@link #cancel} fails, the lease expires. */
+    /** A page of all running queries, of any engine. The cursor is null for the first. */
+    CompletableFuture<QueryList> running(@Nullable String cursor);
+
+    /** How many completions and cancellations have failed, each of which may have left a lease held. */
+    long failures();
+
     void complete(String id, @Nullable Actual actual);
 
     void cancel(String id);

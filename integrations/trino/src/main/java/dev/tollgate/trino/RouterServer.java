@@ -92,7 +92,11 @@ public final class RouterServer implements AutoCloseable {
                     cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, System::nanoTime));
         }
         Sizes sizes = new Sizes(config.sizesFile() == null ? null : folder.resolve(config.sizesFile()));
-        Router router = new Router(config, catalog, leases, sizes, gate, watches, switchedOn(config.gateway(), folder));
+        LeaseIds ids = new LeaseIds(config.clusters().get(0).url() + " "
+                + read(folder, config.security().authority()));
+        StrayLeases strays = new StrayLeases(leases, ids, watches, System::nanoTime);
+        Router router =
+                new Router(config, catalog, leases, ids, sizes, gate, watches, switchedOn(config.gateway(), folder));
         try {
             vertx.createHttpServer(options(config.security(), folder))
                     .requestHandler(request -> handle(router, request))
@@ -106,6 +110,7 @@ public final class RouterServer implements AutoCloseable {
         }
         vertx.setPeriodic(
                 0, SiteWatch.PERIOD.toMillis(), timer -> watches.values().forEach(SiteWatch::sweep));
+        vertx.setPeriodic(0, SiteWatch.PERIOD.toMillis(), timer -> strays.look());
         vertx.setPeriodic(HURRY_MS, timer -> router.hurry());
         LOG.info("Routing at https://{}/route", config.listen());
     }

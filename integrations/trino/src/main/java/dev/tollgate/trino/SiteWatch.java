@@ -102,6 +102,14 @@ final class SiteWatch {
     }
 
     /**
+     * Takes a lease that Tollgate holds here. If it is new to the watch, it counts as just posted, but is renewed only
+     * once its query is seen. That may have been running for hours, so a site that is only down does not end it.
+     */
+    synchronized void adopt(String id, String user) {
+        runs.putIfAbsent(id, new Run(id, user, nanos.getAsLong()));
+    }
+
+    /**
      * Trino may answer a post with a challenge to sign in, and the client then posts it again. Null if no such post is
      * waiting to start. The future gives that post's ID once it has had its grace, or null if it starts after all.
      */
@@ -317,7 +325,7 @@ final class SiteWatch {
     private void enforce(Run run) {
         killIfDoomed(run);
         long nowNanos = nanos.getAsLong();
-        if (run.lease == null && run.doom == null && !run.resuming) {
+        if (run.lease == null && run.queryId != null && run.doom == null && !run.resuming) {
             takeOver(run);
         } else if (run.lease != null && isPast(run.checkedNanos, CHECK_PERIOD, nowNanos)) {
             run.checkedNanos = nowNanos;

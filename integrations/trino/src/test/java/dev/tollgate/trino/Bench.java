@@ -108,8 +108,10 @@ final class Bench {
     final FakeCoordinator iad = new FakeCoordinator();
     final Set<String> switchedOff = new HashSet<>();
     CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+    String identity = "ours";
     Router router;
     private Map<String, SiteWatch> watches;
+    private StrayLeases strays;
     private StartGate gate;
     private long nanos;
 
@@ -142,10 +144,13 @@ final class Bench {
         leases.renewed.clear();
         gate = new StartGate(List.of("fra", "iad"), () -> nanos);
         watches = Map.of("fra", watch("fra", fra), "iad", watch("iad", iad));
+        LeaseIds ids = new LeaseIds(identity);
+        strays = new StrayLeases(leases, ids, watches, () -> nanos);
         router = new Router(
                 parse(CONFIG + moreConfig, RouterConfig.class),
                 () -> CATALOG,
                 leases,
+                ids,
                 new Sizes(null),
                 gate,
                 watches,
@@ -157,6 +162,7 @@ final class Bench {
         for (int i = 0; i < seconds; i++) {
             nanos += SiteWatch.PERIOD.toNanos();
             watches.values().forEach(SiteWatch::sweep);
+            strays.look();
             router.hurry();
         }
     }

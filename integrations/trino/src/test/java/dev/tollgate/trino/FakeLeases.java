@@ -5,6 +5,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,9 @@ final class FakeLeases implements RouterLeases {
     @Nullable
     RuntimeException fault;
 
+    List<String> missingCells = List.of();
+    boolean releasesFail;
+    private long failures;
     private final Map<String, Decision> decisions = new HashMap<>();
 
     private final class Fake implements Held {
@@ -114,16 +118,44 @@ final class FakeLeases implements RouterLeases {
         return CompletableFuture.completedFuture(new Fake(id));
     }
 
+    /** A page has one query. */
+    @Override
+    public CompletableFuture<QueryList> running(@Nullable String cursor) {
+        if (fault != null) {
+            return CompletableFuture.failedFuture(fault);
+        }
+        int index = cursor == null ? 0 : Integer.parseInt(cursor);
+        List<QueryList.Row> rows = asked.stream()
+                .skip(index)
+                .limit(1)
+                .filter(query -> missingCells.isEmpty() && states.get(query.id()) == Lease.State.HELD)
+                .map(query -> QueryList.Row.of(query, decisions.get(query.id()), null))
+                .toList();
+        String next = index + 1 < asked.size() ? String.valueOf(index + 1) : null;
+        return CompletableFuture.completedFuture(new QueryList(rows, next, missingCells));
+    }
+
+    @Override
+    public long failures() {
+        return failures;
+    }
+
     @Override
     public void complete(String id, @Nullable Actual actual) {
-        if (states.replace(id, Lease.State.HELD, Lease.State.COMPLETED)) {
+        if (releasesFail) {
+            failures++;
+        } else if (states.replace(id, Lease.State.HELD, Lease.State.COMPLETED)) {
             actuals.put(id, actual);
         }
     }
 
     @Override
     public void cancel(String id) {
-        states.replace(id, Lease.State.HELD, Lease.State.CANCELLED);
+        if (releasesFail) {
+            failures++;
+        } else {
+            states.replace(id, Lease.State.HELD, Lease.State.CANCELLED);
+        }
     }
 
     @Override
