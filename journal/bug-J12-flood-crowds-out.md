@@ -1,7 +1,7 @@
 # J12. Posts that never start crowd out Trino's statements
 
-A flood of posts with bad credentials can still get a real statement refused, if it comes from that user's own address, under the
-user's name or under ever new ones.
+A flood of posts with bad credentials can still fail the first try of a real statement, if it comes from that user's own address, under the
+user's name or under ever new ones. The second try runs. Within a transaction, every try can be refused.
 
 Status: open
 
@@ -11,15 +11,24 @@ Status: open
 
 **Cause.** The gateway asks the router before Trino checks credentials, and the queue was first come, first served.
 
-**Fix.** In part. A user whose last statement from the same address started goes first, and then the users and addresses with the
-fewest posts in the gate. So a flood from another address, or under one other name, crowds out nobody. The rest cannot be told
-from real posts without their credentials.
+**Fix.** In part, in two steps.
 
-**Test.** `SiteWatchTest.aSteadyFloodDoesNotCrowdOutANewUser`. `aFloodFromTheSameAddressUnderEverNewNames...` is the expected
-failure.
+1. A user whose last statement from the same address started goes first, and then the users and addresses with the
+   fewest posts in the gate. So a flood from another address, or under one other name, crowds out nobody.
+2. A post whose turn does not come is no longer refused at the gateway. It goes on to Trino with no lease, a ticket for a trace token, and a session property that Trino does not know.
+   With bad credentials it ends at Trino's door. With good ones it fails before it runs, and Trino's event brings the ticket back. The same statement from the same sender then goes ahead of all others, once.
+   So Trino checks the credentials, and the router never sees them. Statements of a transaction are left out, since a failure would abort it.
 
-**The first case again.** On the real gateway and Trino, while twelve threads posted with bad credentials under one other name,
-six real statements of six ran. The fault itself, and what is left of it, were shown only in the router's tests.
+**Test.** `SiteWatchTest.aSteadyFloodDoesNotCrowdOutANewUser` and `aStatementThatAFloodCrowdedOutGoesFirstOnceTrinoHasTakenItsCredentials`. `aFloodFromTheSameAddressUnderEverNewNames...` asks that
+the first try gets through, and is the expected failure.
+
+**The first case again.** On the real gateway and Trino, 24 threads posted from the user's address, under ever new names and then under the user's own. They followed no answer, which to the router is the same as a bad password.
+Before the second step, seven tries of eight were refused. With it, the second try ran each time, and the first had done nothing.
+
+**Cost.** An analyst whose statement is turned away reads of an unknown session property, in place of HTTP 400. The flood's posts reach Trino, as they would with no router.
+
+**Why the rest stays.** A first post is the same as the flood's in all that the router sees. It must be admitted before it is sent on, the gateway lets the router answer only once, and what unstarted posts hold must have a bound.
+So any order lets first posts through only in proportion to the flood's.
 
 **What else was tried or weighed.** The router could try each post's credentials at Trino first. It would then see every password,
 and a Kerberos ticket cannot be used twice. That was not built.

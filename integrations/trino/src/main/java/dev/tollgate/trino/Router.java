@@ -46,6 +46,7 @@ final class Router {
 
     static final String USER = "X-Trino-User";
     private static final String ORIGINAL_USER = "X-Trino-Original-User";
+    private static final String SESSION = "X-Trino-Session";
     private static final String PREPARED = "X-Trino-Prepared-Statement";
 
     /**
@@ -53,7 +54,12 @@ final class Router {
      * the gateway cannot read, it fails on this property before it runs.
      */
     private static final Map<String, String> NEEDS_A_USER =
-            Map.of("X-Trino-Session", "tollgate_needs_you_to_send_a_user_name=true");
+            Map.of(SESSION, "tollgate_needs_you_to_send_a_user_name=true");
+
+    /** So does one that the gate turned away. Its failure shows that Trino took its credentials, which a flood lacks. */
+    private static final String POST_AGAIN = "tollgate_is_crowded_so_run_this_statement_again=true";
+
+    private static final String TICKET_PREFIX = "tollgate-crowded-";
 
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
@@ -74,8 +80,14 @@ final class Router {
             StatementNames names,
             Residency residency,
             StartGate.Sender sender,
+            boolean ofTransaction,
             Map<String, String> headers,
-            CompletableFuture<?> hungUp) {}
+            CompletableFuture<?> hungUp) {
+        /** The same for the same statement from the same sender. */
+        String ticket() {
+            return TICKET_PREFIX + Statement.digestOf(sender.address() + " " + statement.digest());
+        }
+    }
 
     private final RouterConfig config;
     private final Supplier<Catalog> catalog;
@@ -135,7 +147,9 @@ final class Router {
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
         String queryId = event.path("metadata").path("queryId").asText();
-        if (event.has("endTime")
+        if (id.startsWith(TICKET_PREFIX)) {
+            gate.vouchFor(id);
+        } else if (event.has("endTime")
                 && LeaseIds.isOwn(id)
                 && watches.values().stream().allMatch(watch -> watch.ended(id, queryId))) {
             JsonNode statistics = event.path("statistics");
@@ -171,11 +185,12 @@ final class Router {
         }
         Residency rules = residency();
         StatementNames names = StatementNames.of(statement, rules.catalog());
-        List<String> able = names.allowedAmong(
-                statement.isOfTransaction(headers.apply(TRANSACTION)) ? transactionSite(sites) : sites, rules);
+        boolean ofTransaction = statement.isOfTransaction(headers.apply(TRANSACTION));
+        List<String> able = names.allowedAmong(ofTransaction ? transactionSite(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
-        Post post = new Post(statement, names, rules, sender, headersFor(statement.user(), headers), hungUp);
+        Post post =
+                new Post(statement, names, rules, sender, ofTransaction, headersFor(statement.user(), headers), hungUp);
         for (String site : able) {
             CompletableFuture<@Nullable String> earlier = watch(site).inherit(statement.digest());
             if (earlier != null) {
@@ -220,7 +235,19 @@ final class Router {
     }
 
     private CompletableFuture<Route> enter(Post post, List<String> able) {
-        return leases.capacities().thenCompose(capacities -> enter(post, able, capacities));
+        return leases.capacities()
+                .thenCompose(capacities -> enter(post, able, capacities))
+                // A failure at Trino would abort the transaction, and Trino checks no property when one starts.
+                .exceptionallyCompose(fault -> Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction
+                        ? CompletableFuture.completedFuture(sendToFail(post, able.get(0)))
+                        : CompletableFuture.failedFuture(fault));
+    }
+
+    private static Route sendToFail(Post post, String site) {
+        Map<String, String> headers = new HashMap<>(post.headers);
+        headers.put(SESSION, POST_AGAIN);
+        headers.put(TRACE_TOKEN, post.ticket());
+        return Route.to(site, headers);
     }
 
     private CompletableFuture<Route> enter(Post post, List<String> able, Capacities capacities) {
@@ -231,7 +258,7 @@ final class Router {
                 sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
         Fitness fitness = new Fitness(post.statement, post.names, post.residency, this::watch);
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
-        return gate.enter(capacities.share(at.apply(able).cores(), able), post.sender, maxWait)
+        return gate.enter(capacities.share(at.apply(able).cores(), able), post.sender, post.ticket(), maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
                         .thenCompose(fitness::among)
                         .thenCompose(fit -> admit(at.apply(fit), post, pass))

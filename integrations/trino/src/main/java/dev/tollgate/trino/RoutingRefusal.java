@@ -1,7 +1,7 @@
 package dev.tollgate.trino;
 
 /** Why a statement may not run, in words for the analyst who sent it. */
-final class RoutingRefusal extends RuntimeException {
+class RoutingRefusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     RoutingRefusal(String message) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what statements hold before they start. The gateway asks before Trino checks credentials, so until then a
- * statement may be anybody's. Senders whose statements do start go first, and then those that have posted least.
+ * statement may be anybody's. First goes one that Trino has vouched for, then those of senders whose statements do
+ * start, and then of those that have posted least.
  */
 final class StartGate {
     /** Of each site, apart from the largest such statement there, since one of any size must be able to start. */
@@ -38,12 +39,23 @@ final class StartGate {
     /** Who a post says it is from, and the address that the gateway got it from. */
     record Sender(String address, String user) {}
 
+    /** The statement's turn did not come. */
+    static final class Crowded extends RoutingRefusal {
+        private static final long serialVersionUID = 1;
+
+        Crowded() {
+            super(
+                    "Too many statements were posted and not started. Try again, and tell the platform team if it lasts.");
+        }
+    }
+
     /** One statement, from its arrival until it starts or is given up. */
     final class Pass {
         private final CompletableFuture<Pass> granted = new CompletableFuture<>();
         private final long arrivedNanos = nanos.getAsLong();
         private final Sender sender;
         private final Duration patience;
+        private final boolean vouched;
 
         /** How many posts of its sender, and of its address, were here when it came. */
         private final long ownAhead;
@@ -55,7 +67,8 @@ final class StartGate {
         /** Null until it is admitted. It then counts at every site. */
         private @Nullable String site;
 
-        private Pass(double share, Sender sender, Duration patience) {
+        private Pass(double share, Sender sender, Duration patience, boolean vouched) {
+            this.vouched = vouched;
             this.share = share;
             this.sender = sender;
             this.patience = patience;
@@ -78,10 +91,7 @@ final class StartGate {
         void started() {
             synchronized (StartGate.this) {
                 neverStarted();
-                proven.add(sender);
-                if (proven.size() > MAX_PROVEN) {
-                    proven.remove(proven.iterator().next());
-                }
+                remember(proven, sender);
             }
         }
 
@@ -111,7 +121,11 @@ final class StartGate {
     /** Those whose last statement started, and so had credentials that Trino took. */
     private final Set<Sender> proven = new LinkedHashSet<>();
 
-    private final Comparator<Pass> order = Comparator.<Pass, Boolean>comparing(pass -> !proven.contains(pass.sender))
+    /** The tickets of posts that were turned away, and whose credentials Trino then took. Each is good for one post. */
+    private final Set<String> tickets = new LinkedHashSet<>();
+
+    private final Comparator<Pass> order = Comparator.<Pass, Boolean>comparing(pass -> !pass.vouched)
+            .thenComparing(pass -> !proven.contains(pass.sender))
             .thenComparingLong(pass -> pass.ownAhead)
             .thenComparingLong(pass -> pass.addressAhead);
 
@@ -120,13 +134,19 @@ final class StartGate {
         this.nanos = nanos;
     }
 
+    /** The next post with this ticket goes first. */
+    synchronized void vouchFor(String ticket) {
+        remember(tickets, ticket);
+    }
+
     /** {@code share} is the most of any site's cores that the statement could hold. It may wait for {@code maxWait}. */
-    CompletableFuture<Pass> enter(double share, Sender sender, Duration maxWait) {
+    CompletableFuture<Pass> enter(double share, Sender sender, String ticket, Duration maxWait) {
         Pass pass;
         Pass evicted = null;
         synchronized (this) {
-            pass = new Pass(share, sender, maxWait.compareTo(PATIENCE) > 0 ? maxWait : PATIENCE);
-            if ((waiting.isEmpty() || proven.contains(sender)) && tryLetIn(pass)) {
+            pass = new Pass(
+                    share, sender, maxWait.compareTo(PATIENCE) > 0 ? maxWait : PATIENCE, tickets.remove(ticket));
+            if (mayPassTheLine(pass) && tryLetIn(pass)) {
                 return CompletableFuture.completedFuture(pass);
             }
             waiting.add(pass);
@@ -150,8 +170,7 @@ final class StartGate {
             List<Pass> line = waiting.stream().sorted(order).toList();
             waiting.clear();
             for (Pass pass : line) {
-                // Nobody who is unproven takes the room that one ahead is waiting for.
-                if ((waiting.isEmpty() || proven.contains(pass.sender)) && tryLetIn(pass)) {
+                if (mayPassTheLine(pass) && tryLetIn(pass)) {
                     entering.add(pass);
                 } else {
                     (pass.isOlderThan(pass.patience) ? late : waiting).add(pass);
@@ -169,6 +188,13 @@ final class StartGate {
     /** Whether the statements at that site that have had their grace must make way. */
     synchronized boolean crowded(String site) {
         return hasQueue() || isOver(sharesAt(site));
+    }
+
+    /** A post takes the room that another is waiting for only if its credentials are proven, and no less so. */
+    private boolean mayPassTheLine(Pass pass) {
+        return waiting.isEmpty()
+                || pass.vouched
+                || (proven.contains(pass.sender) && waiting.stream().noneMatch(other -> other.vouched));
     }
 
     private boolean tryLetIn(Pass pass) {
@@ -200,8 +226,14 @@ final class StartGate {
                 .count();
     }
 
+    private static <T> void remember(Set<T> latest, T one) {
+        latest.add(one);
+        if (latest.size() > MAX_PROVEN) {
+            latest.remove(latest.iterator().next());
+        }
+    }
+
     private static void refuse(Pass pass) {
-        pass.granted.completeExceptionally(new RoutingRefusal(
-                "Too many statements were posted and not started. Try again, and tell the platform team if it lasts."));
+        pass.granted.completeExceptionally(new Crowded());
     }
 }

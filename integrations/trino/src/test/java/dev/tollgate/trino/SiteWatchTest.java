@@ -306,7 +306,7 @@ class SiteWatchTest {
                 .toList();
         bench.pass(60);
         bench.leases.room.complete(true);
-        assertThat(burst).allMatch(post -> post.getNow(null).errors().isEmpty());
+        assertThat(burst).allMatch(post -> hasLease(post.getNow(null)));
         assertThat(bench.leases.asked.get(15).maxWaitS()).isBetween(30.0, 60.0);
     }
 
@@ -383,18 +383,66 @@ class SiteWatchTest {
         assertRealPostsGetThrough("here", "new");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "ann"})
+    void aStatementThatAFloodCrowdedOutGoesFirstOnceTrinoHasTakenItsCredentials(String floodsUser) {
+        bench.leases.siteCores = 100;
+        CompletableFuture<Router.Route> first = postInAFlood(floodsUser, 0);
+        Router.Route turnedAway = first.getNow(null);
+        assertThat(turnedAway.externalHeaders().get("X-Trino-Session")).startsWith("tollgate_is_crowded");
+        assertThat(hasLease(turnedAway)).isFalse();
+        assertThat(hasLease(postInAFlood(floodsUser, 100).getNow(null)))
+                .as("before Trino has vouched for it")
+                .isFalse();
+
+        bench.router.event(completion(tokenOf(turnedAway), "failed"));
+        assertThat(hasLease(postInAFlood(floodsUser, 200).getNow(null))).isTrue();
+        assertThat(hasLease(postInAFlood(floodsUser, 300).getNow(null)))
+                .as("the ticket is spent, and its statement never started")
+                .isFalse();
+    }
+
+    @Test
+    void aTransactionThatIsCrowdedOutIsNotSentToTrino() {
+        bench.leases.siteCores = 100;
+        flood("here", "ann", 0);
+        CompletableFuture<Router.Route> post =
+                bench.post(again().put("remoteAddr", "here"), Map.of("X-Trino-Transaction-Id", "some-transaction"));
+        bench.pass(12);
+        assertThat(post.getNow(null).errors()).singleElement().asString().contains("Too many statements");
+    }
+
+    private CompletableFuture<Router.Route> postInAFlood(String floodsUser, int fromSecond) {
+        CompletableFuture<Router.Route> post = new CompletableFuture<>();
+        for (int second = fromSecond; second < fromSecond + 20; second++) {
+            flood("here", floodsUser, second);
+            if (second == fromSecond + 3) {
+                post = bench.post(again().put("remoteAddr", "here"), Map.of());
+            }
+            bench.pass(1);
+        }
+        return post;
+    }
+
+    private void flood(String floodsAddress, String floodsUser, int second) {
+        for (int i = 0; i < 150; i++) {
+            ObjectNode post = Bench.request(
+                            "Query", floodsUser.equals("repeating") ? "TABLE orders" : "", "hive.sales.orders")
+                    .put("remoteAddr", floodsAddress);
+            post.withObject("/trinoRequestUser").put("user", floodsUser.equals("new") ? second + "-" + i : floodsUser);
+            var unused = bench.post(post, Map.of());
+        }
+    }
+
+    private static boolean hasLease(Router.Route route) {
+        return route.errors().isEmpty() && LeaseIds.isOwn(tokenOf(route));
+    }
+
     private void assertRealPostsGetThrough(String floodsAddress, String floodsUser) {
         bench.leases.siteCores = 100;
         List<CompletableFuture<Router.Route>> real = new ArrayList<>();
         for (int second = 0; second < 60; second++) {
-            for (int i = 0; i < 150; i++) {
-                ObjectNode post = Bench.request(
-                                "Query", floodsUser.equals("repeating") ? "TABLE orders" : "", "hive.sales.orders")
-                        .put("remoteAddr", floodsAddress);
-                post.withObject("/trinoRequestUser")
-                        .put("user", floodsUser.equals("new") ? second + "-" + i : floodsUser);
-                var unused = bench.post(post, Map.of());
-            }
+            flood(floodsAddress, floodsUser, second);
             if (second % 10 == 9 && second < 50) {
                 real.add(bench.post(
                         Bench.request("Query", "", "hive.sales.orders").put("remoteAddr", "here"), Map.of()));
@@ -403,7 +451,7 @@ class SiteWatchTest {
             }
             bench.pass(1);
         }
-        assertThat(real).hasSize(5).allMatch(post -> post.getNow(null).errors().isEmpty());
+        assertThat(real).hasSize(5).allMatch(post -> hasLease(post.getNow(null)));
     }
 
     @Test
