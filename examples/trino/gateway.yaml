@@ -6,6 +6,9 @@ serverConfig:
   # Above the router's max_wait_s and --patience together.
   router.http-client.request-timeout: 30s
   router.http-client.idle-timeout: 30s
+  # A statement has one of each while it waits at the router, which lets 1,000 wait for their turn and more for room.
+  router.http-client.max-connections-per-server: 2000
+  http-server.threads.max: 2200
 
 dataStore:
   jdbcUrl: jdbc:postgresql://localhost:5432/postgres

@@ -25,7 +25,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -156,6 +162,26 @@ class TrinoTrial {
         JsonNode page = trino.untilRows(trino.submit(LARGE));
         assertThat(trino.find(page).state()).isEqualTo("RUNNING");
         trino.cancel(page);
+    }
+
+    /** They are of a transaction, so those that are turned away do not reach Trino. */
+    @Test
+    void postsThatWaitDoNotUseUpTheGateway() throws Exception {
+        List<Callable<Integer>> posts = IntStream.range(0, 250)
+                .<Callable<Integer>>mapToObj(each -> () -> trino.post(
+                                LARGE + " LIMIT " + each,
+                                "X-Trino-Transaction-Id",
+                                UUID.randomUUID().toString())
+                        .statusCode())
+                .toList();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            for (Future<Integer> status : threads.invokeAll(posts)) {
+                assertThat(status.get()).isIn(200, 400);
+            }
+        } finally {
+            threads.shutdownNow();
+        }
     }
 
     @Test
