@@ -8,4 +8,7 @@ Found by a tester that was a model. 2,000 clients asked `/v1/home`, and another 
 
 **Fix.** All syncs of a cell share rounds, so a node has one under way. Reports have a connection of their own.
 
-**Test.** `TopologyTest.aCrowdAtHomeSharesItsQuestions`. Its case's script still fails, 4 runs of 4, on a machine with load averages of 100 to 600. But so does its control, which never asks `/v1/home`: the holder shares one Python process with 2,000 threads. Renewals from a separate process during the same crowd all got 200: twenty within 4.8 s in one run, and the six that were kept of another within 0.25 s. The crowd, which used to get 503, now gets 200. The script should be run again on a quiet machine.
+**Test.** `TopologyTest.aCrowdAtHomeSharesItsQuestions`.
+
+**Rerun.** The case's script gives no verdict, since its holder shares one Python process with 2,000 threads: of three runs one held, its control failed, and one hung. A copy has the same 2,000 connections and pace in a process of
+their own. It fails on 00a83f6, where a renewal took 11 s and the crowd got 503. It holds now, twice, and so does its control: all 25 renewals were answered within 0.1 s, while the crowd got over 42,000 answers.

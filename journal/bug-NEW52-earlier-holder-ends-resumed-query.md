@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester that was a model, on real processes. Its report was lost, so the case was made again from a note of one line.
+Found by a tester that was a model, on real processes. Its report was lost, so the case was made again from a note of one line. Two later testers, also models, found it again. In one's case a holder that had been cut off repeated its cancellation after the cut healed, while its successor was already running.
 
 One process held a query, and another resumed it. The first was stopped before its next renewal, and cancelled the query on its way out. The successor, which was waiting for the first one's promise to run out, was left with a cancelled query. If the first one's work ended instead, it completed the query and reported no loss.
 
@@ -14,7 +14,7 @@ A node of the last release refuses the field with 400, and the clients then ask 
 
 **Test.** Two cases of `test_holders_life.py`, each for Java, Python and `run` on real processes. All six failed before the fix. `HolderTest` and `test_leases.py` have the older node.
 
-**Run again.** Python and `run`, of both releases, completed and cancelled at five stages of a rolling upgrade from 00a83f6, on real processes.
+**Run again.** Both later testers' scripts hold. Python and `run`, of both releases, completed and cancelled at five stages of a rolling upgrade from 00a83f6, on real processes.
 
 **Cost.** An ending carries the name in its request and its log record. At a node of the last release it takes two requests. A client of the last release still ends its successor's query.
 

@@ -8,4 +8,6 @@ Found by a tester that was a model. `configure` said "Finish the upgrade" for a 
 
 **Fix.** That check is gone, since no node of level 0 runs beside this release.
 
-**Test.** `KitTest.aKitOfTheFirstReleaseTakesABudget`. Its case holds with a kit of 0.1.0, whose nodes were all stopped for the upgrade, waiting for level 2 in place of 1.
+**Test.** `KitTest.aKitOfTheFirstReleaseTakesABudget`.
+
+**Rerun.** The case upgrades one node at a time from 0.1.0, which is now refused. A copy keeps the kit of 0.1.0, and rolls its cluster to 00a83f6 and then to this release. It holds, and fails if it stops at 00a83f6.

@@ -11,6 +11,6 @@ signed either. They are now, and an unsigned one is taken only while the sender'
 
 **Test.** `RatisInternalsTest.aProcessThatDoesNotNameItselfIsRefused`.
 
-**Rerun.** The case needs both releases in one cell, so it can no longer be set up. On real processes, the first upgraded replica stays out, and its `/health` gives the cure. 
-As an upgrade from the last release, it stops at a step that waits for a message, since nodes now refuse an unlisted host's certificate first. With that step changed, it stops where it needs the
-old process to commit, which it did not do. So the loss did not show, but the script gave no verdict.
+**Rerun.** The case needs both releases in one cell, so it can no longer be set up. On real processes, the first upgraded replica stays out, and its `/health` gives the cure.
+A copy of the case goes on through the same faults if the old process cannot commit, and then requires that the cell serves and gives the site to one query only. From 0.1.0 to 00a83f6 it fails: the admission is lost.
+From 00a83f6 to this release it holds: the old process admitted nothing.

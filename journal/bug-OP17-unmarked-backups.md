@@ -10,4 +10,5 @@ Found by a tester that was a model, on real processes. It served with no overrid
 
 **Test.** `UnsoundFolderTest.norIsABackupThatHasNoMark`.
 
-**Rerun.** The case upgrades one node at a time from the first release, which is [now refused](bug-OP14-old-release-process-counted.md). With every node stopped for the upgrade instead, it holds, once: the cell waits.
+**Rerun.** The case upgrades one node at a time from the first release, which is [now refused](bug-OP14-old-release-process-counted.md). A copy keeps the backup of 0.1.0, and rolls the cluster to 00a83f6 and then to this release. It holds: the cell waits.
+It holds with a backup of 00a83f6 too, and fails if the upgrade stops at 00a83f6.

@@ -8,4 +8,6 @@ Found by a tester that was a model. The second `copy` removed the tickets that `
 
 **Fix.** Its `copy` now neither carries nor deletes tickets, and its `found` passes over one that has gone. A ticket that stays in the kit would survive the old loop, but could found a lost cell again, so that was rejected.
 
-**Test.** `StepsTest`, which runs the loop of docs/deployment.md itself. The case's script has a copy of the old `rsync` line. With the new line, it holds.
+**Test.** `StepsTest`, which runs the loop of docs/deployment.md itself.
+
+**Rerun.** The case's script has a copy of the old `rsync` line, and so still fails. A copy that reads the line from the manual of the build under test fails on 00a83f6, and holds now.

@@ -8,4 +8,6 @@ Found by a tester that was a model. A leader of 0.1.0 skipped `admission_usd`, a
 
 **Fix.** No change is [sent to such a leader](bug-OP7-retry-mid-upgrade.md). This release adds no setting to the topology, so none can be lost beside the release before. The preview lists `admission_usd`.
 
-**Test.** `TopologyTest.aLeaderOfTheFirstReleaseIsAskedNothing`. As an upgrade from the release before, waiting for level 2 in place of 1, its case holds.
+**Test.** `TopologyTest.aLeaderOfTheFirstReleaseIsAskedNothing`.
+
+**Rerun.** The case upgrades one node at a time from 0.1.0, which is now refused. A copy that waits for the build's own level fails from 0.1.0 to 00a83f6, and holds from 00a83f6 to this release.
