@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ final class ElectionTimer {
     private final RestartRule rule;
     private final LeaderContact contact;
     private final StatusPoller poller;
+    private final AtomicInteger votesUnderWay = new AtomicInteger();
     private long steppedNanos = System.nanoTime();
     private long unableNanos = steppedNanos;
     private volatile long dueTerm;
@@ -60,7 +63,7 @@ final class ElectionTimer {
 
     /** Ratis's own timer starts the elections that {@link LocalLog#standNow} cannot, and asks here first. */
     boolean grantsPreVote(long term) {
-        boolean due = term == dueTerm;
+        boolean due = term == dueTerm && votesUnderWay.get() == 0;
         if (due) {
             allowElection(term);
         }
@@ -73,8 +76,21 @@ final class ElectionTimer {
     }
 
     void allowElection(long term) {
-        contact.awaitElection();
+        contact.awaitElection(term);
+        if (contact.patience() > 1) {
+            RatisSettings.lengthenElections(log.division(), contact.patience());
+        }
         allowedTerm = term;
+    }
+
+    /** A replica that stood while it stored its vote would end the very election that it is voting in. */
+    <T> T whileVoting(CheckedSupplier<T, IOException> vote) throws IOException {
+        votesUnderWay.incrementAndGet();
+        try {
+            return vote.get();
+        } finally {
+            votesUnderWay.decrementAndGet();
+        }
     }
 
     /** Returns the milliseconds until the next step. */
@@ -110,12 +126,13 @@ final class ElectionTimer {
         }
         PeerStatus.Contact own = contact.now();
         long term = log.term();
-        boolean leaderless = (own.leaderGone() || own.silenceMs() > TIMEOUT_MS)
+        boolean leaderless = (own.leaderGone() || own.silenceMs() > TIMEOUT_MS * contact.patience())
                 && polls.values().stream()
                         .map(Poll::status)
                         .noneMatch(one -> one != null && one.leads() && one.term() >= term);
         Position last = log.last();
         if (!leaderless
+                || votesUnderWay.get() > 0
                 || adoptLaterTerm(polls, term)
                 || !rule.mayStand(term + 1)
                 || !wouldWin(members, polls, last, now)) {
@@ -161,7 +178,7 @@ final class ElectionTimer {
                 .orElse(0);
         if (highest > term) {
             log.saveTerm(highest);
-            contact.awaitElection();
+            contact.awaitElection(highest);
         }
         return highest > term;
     }

@@ -1,6 +1,8 @@
 package dev.tollgate.replica.raft;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** When this replica last heard from a leader. Ratis's own figure also counts any pre-vote that it has granted. */
@@ -12,19 +14,33 @@ final class LeaderContact {
      */
     record Sign(@Nullable String leader, long atNanos) {}
 
+    private static final int MOST_DOUBLINGS = 4;
+    static final int MOST_PATIENCE = 1 << MOST_DOUBLINGS;
+
     private volatile Sign last = new Sign(null, System.nanoTime());
     private volatile @Nullable Sign foundGone = last;
     private volatile long connectionEndedNanos = last.atNanos;
     private volatile boolean everLed;
+    private final AtomicLong electionTerm = new AtomicLong();
+    private final AtomicInteger elections = new AtomicInteger();
 
     void heardFrom(String leader) {
         last = new Sign(leader, System.nanoTime());
         everLed = true;
+        elections.set(0);
     }
 
     /** An election is under way, and its winner needs time to be heard. */
-    void awaitElection() {
+    void awaitElection(long term) {
         last = new Sign(null, System.nanoTime());
+        if (electionTerm.getAndAccumulate(term, Math::max) < term) {
+            elections.incrementAndGet();
+        }
+    }
+
+    /** How many times the usual time an election is given. It doubles with each that fails, since votes wait for disks. */
+    int patience() {
+        return 1 << Math.min(MOST_DOUBLINGS, Math.max(0, elections.get() - 1));
     }
 
     /** This process has been held up, so the silence so far may be its own. */

@@ -6,10 +6,12 @@ import java.util.List;
 
 /** Ratis syncs its files but never their folder, so a power loss could take a new segment or term away whole. */
 public final class LogFolderSync {
+    private static final long NEVER = -1;
+
     private final DataFolder data;
     private final File folder;
     private List<String> syncedNames = List.of();
-    private long syncedTerm = -1;
+    private long syncedTerm = NEVER;
 
     public LogFolderSync(DataFolder data) {
         this.data = data;
@@ -24,7 +26,12 @@ public final class LogFolderSync {
         }
         List<String> names = List.of(listed);
         if (term != syncedTerm || !names.equals(syncedNames)) {
-            data.syncLogFolder();
+            // The folders above it change only before the log is opened.
+            if (syncedTerm == NEVER) {
+                data.syncLogFolder();
+            } else {
+                Folders.sync(data.log());
+            }
             syncedNames = names;
             syncedTerm = term;
         }
