@@ -1,14 +1,33 @@
-# A replica's resident memory grows
+# A replica's resident memory grew for half an hour and more
 
-Status: open
+Status: not a bug
 
-Under steady load a replica's memory outside the heap keeps growing slowly for at least 45 minutes, and no bound for it has been shown.
+Seen once by a tester that was a model: from 990 to 1,117 MB between minutes 10 and 28, with a fixed heap. A run of 47 minutes at 250 queries a second was still growing at its end.
 
-Seen once by a tester that was a model: from 990 to 1,117 MB between minutes 10 and 28, with a fixed heap.
+**Cause.** RocksDB's block cache was filling. It holds 96 MiB, and is full after about 500,000 queries. Resident memory was level after 800,000, which at that rate is 53 minutes. Nothing was changed.
 
-**What I tried.** Three replicas with a touched heap of 512 MB took 250 queries a second for 47 minutes, on a very busy machine. The leader had 859 MB at minute 4, 885 at minute 22, 898 at minute 36 and 923 at minute 47.
-The followers had about 25 MB less. At minute 37 the JVM accounted for 752 MB, so about 145 MB was RocksDB's and the allocator's.
+**The run.** Three replicas with a touched heap of 512 MB took 750 queries a second for an hour, 2.7 million in all. I tracked the JVM's native memory, glibc's `mallinfo2`, and RocksDB's own figures, which a copy of the build
+printed. These are the leader's, in MB. The followers' were alike.
 
-RocksDB's settings allow 96 MiB of block cache and 192 MiB of write buffers, and the cache fills as the history grows. The growth seen is within that, so I expect that it levels off. I had no time for a run long
-enough to show it, and changed nothing. 
-`testing/bugs/resident_memory.py` repeats the measurement in 30 minutes, as an expected failure. I ran that script only for 45 s.
+| minute | resident | JVM's own count | in use from malloc | block cache | tables on disk |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 768 | 636 | 92 | 39 | 42 |
+| 14 | 836 | 637 | 144 | 95 | 148 |
+| 20 | 850 | 639 | 170 | 95 | 191 |
+| 30 | 850 | 639 | 158 | 95 | 300 |
+| 39 | 848 | 640 | 150 | 95 | 398 |
+| 54 | 852 | 640 | 138 | 95 | 544 |
+
+| part | bound |
+| --- | --- |
+| block cache, with the indexes and filters | 96 MiB |
+| write buffers | 192 MiB. Checkpoints flush them, and the leader's stayed within 40. |
+| open tables | 512 files. They took 0.1 MB, and were the only figure of RocksDB's that rose with the history. |
+| freed, and kept by glibc | None is set. It swung between 35 and 70 MB, with no trend. |
+
+In the last four minutes I overloaded the same cores with other tests, and the leader changed twice. Each replica then rose by 11 to 30 MB: more threads, and more freed memory that glibc kept. Its memory in use from malloc stayed in the earlier range.
+
+**Not shown.** A run of days, or with the optimizing compiler, which `up` turns off on few cores. An hour hides a leak of less than a few bytes a query.
+
+**Test.** The expected failure measured minutes 10 to 30 at 250 queries a second, while the cache fills. It is now `testing/benchmarks/resident_memory.py`, with the same limit of 10 MB, three times the rate, and minutes 18 to 54.
+The run above had that load and is within the limit there, but was sampled by other means: I did not run the changed script to its end.

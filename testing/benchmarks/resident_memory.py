@@ -1,6 +1,7 @@
 """A replica's resident memory should level off under steady load, with a fixed heap.
 
-It loads a cell for MINUTES (30), and exits with 1 if a replica has grown by over 10 MB in the last two thirds of that.
+It loads a cell for MINUTES (54), and exits with 1 if a replica has grown by over 10 MB in the last two thirds of that.
+The first third must fill RocksDB's block cache, which takes about 500,000 queries.
 """
 
 import json
@@ -12,7 +13,7 @@ import time
 from pathlib import Path
 
 TOLLGATE = str(Path(__file__).resolve().parents[2] / "bin/tollgate")
-SECONDS = int(float(os.environ.get("MINUTES", "30")) * 60)
+SECONDS = int(float(os.environ.get("MINUTES", "54")) * 60)
 MOST_GROWTH_MB = 10
 
 
@@ -30,7 +31,7 @@ def growth_mb(folder: Path) -> int:
         if start(words).wait() != 0:
             raise OSError(f"tollgate {words} failed")
 
-    run(f"workload day --sites 3 --per-minute 15000 --minutes {SECONDS // 60 + 2} --seed 2 --out w")
+    run(f"workload day --sites 3 --per-minute 45000 --minutes {SECONDS // 60 + 2} --seed 2 --out w")
     port = os.environ.get("BASE_PORT", "19000")
     try:
         run(f"up --topology w/topology.json --dir c --wan off --replicas 3 --base-port {port}")
