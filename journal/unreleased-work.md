@@ -21,4 +21,13 @@ Its own journal describes all three. Starting from it and cutting out the last t
 
 The ranges overlap, and the median is a fifth lower. No fix was timed by itself.
 
+The same again, after the fixes to the seal, the witnesses, shrinks and waiting:
+
+| build | decisions a second | p99 wait, ms |
+| --- | --- | --- |
+| 00a83f6 | 35,118, 38,241, 41,325 | 267, 250, 240 |
+| 65ac48f | 31,005, 34,330, 32,290 | 320, 301, 308 |
+
+The median is 16% lower, and the p99 wait a quarter longer.
+
 Of the 15 replays of Tollgate's prices in docs/prices.md, one refuses more than the last release's page gave: `facebook` with waits, 2.25% of the value against 2.17%.
