@@ -81,6 +81,17 @@ class CalendarTest {
         assertThat(calendar.dateMs()).isEqualTo(TODAY_MS + 100);
     }
 
+    @Test
+    void aJumpTooShortToNoticeLetsInNoDateThatIsTooFarAhead() {
+        Calendar calendar = new Calendar(TODAY_MS, time, () -> 2);
+        calendar.heard(0, TODAY_MS);
+        calendar.heard(1, TODAY_MS);
+        calendar.read(TODAY_MS);
+        time.moveTo(4 * Timeline.SECOND);
+        calendar.read(TODAY_MS + 33_000);
+        assertThat(calendar.dateMs()).isBetween(TODAY_MS, TODAY_MS + 30_000);
+    }
+
     private void pass(Calendar calendar, int seconds, int own) {
         time.moveTo(time.now() + seconds * Timeline.SECOND);
         calendar.review();
