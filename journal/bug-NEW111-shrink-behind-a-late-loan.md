@@ -10,4 +10,6 @@ Found by a tester that was a model, on real processes, with slow disks in a cell
 
 **Test.** `ResizeTest.aShrinkIsAdmittedThoughTheLoanForACheaperPlaceIsLate`.
 
+**Run again.** The tester's script holds on real processes.
+
 **Cost.** Each replacement is planned twice. One that could shrink stays where it is if a better place cannot be secured in 0.75 s.

@@ -10,4 +10,6 @@ Found by a tester that was a model, on real processes. It is the rest of [NEW57]
 
 **Test.** `ResizeTest.notEvenIfItsReplacementComesBeforeTheNewLeaderKnowsTheDate`.
 
+**Run again.** The tester's script holds on real processes, in three turns of three.
+
 **Cost.** After an outage of over 20 s, the first admission comes one probe later.

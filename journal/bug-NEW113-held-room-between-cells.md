@@ -11,4 +11,6 @@ And the owner held only what fell free in its own books. A borrower's small quer
 
 **Test.** `LineAcrossLeadersTest.alsoIfItsOwnCellRunsALongQueryThere`, and the test after it.
 
+**Run again.** With the tester's script on real processes, each large query was admitted after 8 or 9 s.
+
 **Cost.** While room is held, a borrower's queries of higher value cannot pass the holder there. [NEW114](bug-NEW114-owner-guesses-borrowers-ends.md) remains.

@@ -13,6 +13,8 @@ A node whose caller hangs up sends the request once more, marked so, which ends 
 
 **Test.** `GhostWaitersTest`, and `OverloadTest.theLeaderHearsThatAWaitingCallerHasHungUp`.
 
+**Run again.** The tester's script holds on real processes, and so does a caller that hangs up on a request of 300 s.
+
 **Cost.** A program that polls slowly can lose a turn to a later query in its first pause. One that only watches the events, and never asks again, is no longer admitted.
 A query that would fit at the end of its wait, when nobody asks, gets its decision with the next request, and none if no request comes within `lease_s`.
 

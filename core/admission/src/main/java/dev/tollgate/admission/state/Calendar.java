@@ -76,7 +76,8 @@ public final class Calendar {
         }
         if (known) {
             errorMs = agree(ownMs, offsetMs) || !backed ? 0 : ownMs - offsetMs;
-            // Until the next votes, a jump of the monotonic clock that passed for a pause has moved the agreed date too.
+            // Until the next votes, a jump of the monotonic clock that passed for a pause has moved the agreed date
+            // too.
             boolean sound = Math.abs(ownMs - offsetMs) <= MOST_ERROR_MS - LONGEST_GAP_MS;
             long dateMs = sound ? wallMs : readAtMs + offsetMs;
             // A cell that has told the others that a day is over must not bill that day again.

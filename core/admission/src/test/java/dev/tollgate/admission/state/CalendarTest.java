@@ -20,6 +20,8 @@ class CalendarTest {
         Calendar calendar = new Calendar(TODAY_MS, time, () -> sites);
         for (int site = 0; site < answering; site++) {
             calendar.heard(site, dateMs(site == 0 ? wrong : 0));
+            calendar.read(dateMs(wrong));
+            assertThat(calendar.dateMs()).as("the date at echo %d", site + 1).isEqualTo(dateMs(0));
             for (int second = 0; second < 3; second++) {
                 pass(calendar, 1, wrong);
                 assertThat(calendar.dateMs())

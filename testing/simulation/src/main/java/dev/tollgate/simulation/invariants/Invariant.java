@@ -23,6 +23,7 @@ public interface Invariant extends Watcher {
                 new NeverOverbooked(world, capacities, lines),
                 new HoldersFit(capacities, holders),
                 new TenantPromisesKept(capacities, holders, dates),
+                new ShrinksGiveBack(),
                 new LoansAgree(world),
                 new LoansCoverPromises(world),
                 new OneConfigPerVersion(world),

@@ -9,7 +9,9 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.Policy;
@@ -27,12 +29,16 @@ import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.simulation.invariants.OneConfigPerVersion;
 import dev.tollgate.simulation.invariants.PlansNeverFail;
 import dev.tollgate.simulation.invariants.ReleasedOnce;
+import dev.tollgate.simulation.invariants.ShrinksGiveBack;
 import dev.tollgate.simulation.invariants.Violation;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Faults that are planted by hand, just either side of a check's limit where it has one. */
 class LimitsOfChecksTest {
@@ -116,6 +122,38 @@ class LimitsOfChecksTest {
     void aQueryThatGrowsBackAboveALoweredQuotaAfterItsHolderHasHeard() {
         growBack(false);
         assertCaught(NeverOverbooked.class, () -> growBack(true));
+    }
+
+    /** The old query has 40 cores, a bill of $6 and a lease of 30 s, and its tenant's cap is then 20 s. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "the same size, 40000, 6, 30",
+        "more room, 40001, 6, 30",
+        "a larger bill, 39999, 6.00001, 30",
+        "a longer lease, 39999, 6, 30.01"
+    })
+    void aReplacementThatIsFalselyCalledAShrink(String name, long millicores, double usd, double leaseS) {
+        shrinkTo(39_999, 6, 30);
+        assertCaught(ShrinksGiveBack.class, () -> shrinkTo(millicores, usd, leaseS));
+    }
+
+    private static void shrinkTo(long millicores, double usd, double leaseS) {
+        Regions regions =
+                new Regions(new TenantLimit("default", null, null, null, null, 20.0, null, null, null, Map.of()));
+        Watcher check = new ShrinksGiveBack();
+        check.recorded(0, new Event.Amend(1, Instant.EPOCH, regions.estate().charter()));
+        Query old = regions.pinned(0, "na1", 40).withLeaseS(30);
+        check.recorded(0, admission(old, 40_000, 6));
+        check.recorded(0, admission(old.withId("next").withLeaseS(leaseS).withReplaces(old.id()), millicores, usd));
+    }
+
+    private static Event admission(Query query, long millicores, double usd) {
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "na1", List.of("na1"), List.of("na1"))),
+                new Placement.Reserved(Map.of("na1", millicores), Map.of()),
+                usd);
+        Decision.Admission decision = new Decision.Admission(query.id(), placement, 0, 1);
+        return new Event.Admit(2, Instant.EPOCH, query.id(), query, decision, null, query.replaces() != null, null);
     }
 
     private static void growBack(boolean heard) {
