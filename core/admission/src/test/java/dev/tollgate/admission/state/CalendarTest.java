@@ -2,6 +2,7 @@ package dev.tollgate.admission.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,6 +93,22 @@ class CalendarTest {
         time.moveTo(4 * Timeline.SECOND);
         calendar.read(TODAY_MS + 33_000);
         assertThat(calendar.dateMs()).isBetween(TODAY_MS, TODAY_MS + 30_000);
+    }
+
+    /** One machine of two gains 20 s before each of its elections. */
+    @Test
+    @KnownBug("NEW119")
+    void norCanItCreepAwayFromOneElectionToTheNext() {
+        long loggedMs = TODAY_MS;
+        for (long aheadMs = 20_000; aheadMs <= 100_000; aheadMs += 20_000) {
+            Calendar calendar = new Calendar(loggedMs, time, () -> 2);
+            calendar.read(dateMs(0) + aheadMs);
+            calendar.heard(0, dateMs(0) + aheadMs);
+            calendar.heard(1, dateMs(0));
+            calendar.read(dateMs(0) + aheadMs);
+            loggedMs = calendar.dateMs();
+        }
+        assertThat(loggedMs - dateMs(0)).isLessThanOrEqualTo(30_000);
     }
 
     private void pass(Calendar calendar, int seconds, int own) {
