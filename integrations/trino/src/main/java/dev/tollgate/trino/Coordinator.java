@@ -17,6 +17,11 @@ interface Coordinator {
     /** The tables and views that a view reads at any depth, and the texts of it and of those views. */
     record Behind(Set<String> tables, Set<String> viewTexts) {
         static final Behind NOTHING = new Behind(Set.of(), Set.of());
+
+        /** Whether the name is no view's, but stands for a table of another catalog. */
+        boolean isRedirect() {
+            return !tables.isEmpty() && viewTexts.isEmpty();
+        }
     }
 
     /** Nothing listens at its address, so no query runs there. */

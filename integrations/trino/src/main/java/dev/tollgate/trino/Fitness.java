@@ -43,7 +43,7 @@ record Fitness(Statement statement, StatementNames names, Residency residency, F
         List<CompletableFuture<?>> checks = new ArrayList<>(List.of(watch.sight.require(statement.user())));
         if (residency.anyRule() && statement.seesThroughViews()) {
             for (String name : names.mayBeViews()) {
-                if (!name.equals(names.target()) || statement.readsItsTarget()) {
+                if (!name.equals(names.target()) || !statement.definesAView()) {
                     checks.add(watch.coordinator.behind(name).thenAccept(behind -> check(site, name, behind)));
                 }
             }
@@ -65,5 +65,20 @@ record Fitness(Statement statement, StatementNames names, Residency residency, F
             }
         }
         names.checkWrite(read, residency);
+        if (behind.isRedirect()) {
+            checkRedirect(view, read);
+        }
+    }
+
+    /** The rows land under the other catalog's name. A renamed table stays in that catalog too. */
+    private void checkRedirect(String name, Set<String> real) {
+        if (statement.type().equals("RenameTable")) {
+            residency.checkWriteAnywhere(real);
+            residency.checkWriteAnywhere(List.of(name));
+        } else if (name.equals(names.target())) {
+            real.stream()
+                    .filter(residency.catalog()::covers)
+                    .forEach(table -> residency.checkWrite(table, List.of(name)));
+        }
     }
 }

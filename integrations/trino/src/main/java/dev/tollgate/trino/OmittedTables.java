@@ -264,7 +264,7 @@ final class OmittedTables {
         certain.add(target);
     }
 
-    /** Trino reads a new name that is not qualified as one beside the old, and the gateway does likewise. */
+    /** Trino reads a new name that is not qualified as one beside the old, but a view's as one in the session's schema. */
     private void findRenamed(int kind) {
         int old = at(kind + 1).equals("if") && at(kind + 2).equals("exists") ? kind + 3 : kind + 1;
         int rename = old + 2 * parts(old).size() - 1;
@@ -273,7 +273,7 @@ final class OmittedTables {
         }
         boolean schema = at(kind).equals("schema");
         List<String> from = schema ? schema(parts(old)) : inSession(parts(old));
-        List<String> to = parts(rename + 2);
+        List<String> to = at(kind).equals("view") ? inSession(parts(rename + 2)) : parts(rename + 2);
         List<String> all = new ArrayList<>(from.subList(0, Math.max(0, from.size() - to.size())));
         all.addAll(to);
         target = String.join(".", all) + (schema ? ".*" : "");

@@ -134,9 +134,9 @@ record Statement(
                 "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView|CreateSchema|Grant|Deny|Revoke");
     }
 
-    /** Whether it can show or copy the rows or statistics of a view's tables. A broken view can still be dropped. */
+    /** Whether it can show or copy the rows or statistics behind a view or a redirected name. A broken view can still be dropped. */
     boolean seesThroughViews() {
-        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView|Rename.*View");
+        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView|Rename.*View|RenameTable");
     }
 
     /** Types that are not listed may, so a new one is not trusted with a table that has {@code allowed_sites}. */
@@ -144,9 +144,9 @@ record Statement(
         return !touchesOnlyMetadata() && !type.matches("Query|Analyze|TruncateTable|Call|CreateCatalog");
     }
 
-    /** Whether what it writes to can be a view that is there already. */
-    boolean readsItsTarget() {
-        return type.startsWith("Refresh");
+    /** Whether what stands behind its target's name is left unread, so that a broken view can be replaced. */
+    boolean definesAView() {
+        return type.matches("Create.*View");
     }
 
     private static String decoded(String text) {

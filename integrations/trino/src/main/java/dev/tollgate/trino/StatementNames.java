@@ -36,6 +36,9 @@ record StatementNames(
             throw new RoutingRefusal(
                     "The gateway cannot see the tables behind EXPLAIN EXECUTE. Explain the query itself.");
         }
+        Stream.of(statement.tables(), omitted.certain, omitted.possible)
+                .flatMap(Collection::stream)
+                .forEach(name -> checkSpaces(name, catalog));
         SortedSet<String> tables = named(Stream.of(
                         statement.tables().stream(),
                         omitted.certain.stream(),
@@ -67,7 +70,7 @@ record StatementNames(
         }
         return new StatementNames(
                 tables,
-                named(Stream.concat(tables.stream(), omitted.possible.stream())),
+                named(Stream.concat(tables.stream(), omitted.possible.stream()).flatMap(StatementNames::withItsBase)),
                 confining,
                 catalogs,
                 omitted.target,
@@ -116,6 +119,22 @@ record StatementNames(
                     + ".");
         }
         return allowed;
+    }
+
+    /** The catalog would take it for the name without them, which is another table's. */
+    private static void checkSpaces(String name, Catalog catalog) {
+        if (Stream.of(name.split("\\$", -1)).anyMatch(part -> !part.equals(part.strip()))
+                && Residency.of(catalog).anyRule()) {
+            throw new RoutingRefusal(
+                    "The name '" + name
+                            + "' begins or ends with a space, so its allowed_sites are not known. Ask the platform team to rename it.");
+        }
+    }
+
+    /** A table such as {@code orders$files} shows what is behind {@code orders}. */
+    private static Stream<String> withItsBase(String name) {
+        int mark = name.lastIndexOf('$');
+        return mark < 0 ? Stream.of(name) : Stream.of(name, name.substring(0, mark));
     }
 
     private static SortedSet<String> reachedByFunctions(OmittedTables omitted, Catalog catalog) {

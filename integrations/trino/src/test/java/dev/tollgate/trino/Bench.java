@@ -52,6 +52,7 @@ final class Bench {
         final Set<String> inUnknownState = new HashSet<>();
         final Map<String, Set<String>> views = new HashMap<>();
         final Map<String, String> viewTexts = new HashMap<>();
+        final Map<String, String> redirects = new HashMap<>();
         CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
         final List<String> killed = new ArrayList<>();
 
@@ -91,6 +92,9 @@ final class Bench {
 
         @Override
         public CompletableFuture<Behind> behind(String name) {
+            if (redirects.containsKey(name)) {
+                return CompletableFuture.completedFuture(new Behind(Set.of(redirects.get(name)), Set.of()));
+            }
             Set<String> behind = views.getOrDefault(name, Set.of());
             return behind == null
                     ? CompletableFuture.failedFuture(new RoutingRefusal("Access Denied"))

@@ -72,16 +72,30 @@ class ResidencyTest {
             Call                | CALL ice.system.flush_metadata_cache()               |                          | iad
             Call                | CALL pg.system.execute('DELETE FROM p')              |                          | iad
             RenameSchema        | ALTER SCHEMA ice.us RENAME TO mixed                  |                          | outside its allowed_sites
-            RenameView          | ALTER VIEW scratch.v RENAME TO w                     | hive.scratch.v hive.scratch.w | outside its allowed_sites
+            RenameView          | ALTER VIEW scratch.v RENAME TO scratch.w             | hive.scratch.v hive.scratch.w | outside its allowed_sites
             Query               | TABLE us."a.information_schema.b"                    | hive.us.a.information_schema.b | iad
             Query               | WITH u AS (SELECT * FROM (u)) TABLE u                |                          | iad
             Query               | TABLE scratch.f                                      | hive.scratch.f           | iad
             CreateTableAsSelect | CREATE TABLE scratch.n AS TABLE scratch.f            | hive.scratch.n hive.scratch.f | outside its allowed_sites
+            RenameView          | ALTER VIEW us.v RENAME TO orders                     | hive.us.v hive.us.orders | through hive.sales.orders
+            RenameMaterializedView | ALTER MATERIALIZED VIEW us.v RENAME TO orders     | hive.us.v hive.us.orders | through hive.sales.orders
+            ExplainAnalyze      | EXPLAIN ANALYZE REFRESH MATERIALIZED VIEW scratch.v  | hive.scratch.v           | outside its allowed_sites
+            Query               | TABLE scratch."v$materialized_view_storage"          | hive.scratch.v$materialized_view_storage | iad
+            Query               | TABLE scratch."r$files"                              | hive.scratch.r$files     | iad
+            Update              | UPDATE scratch."t " SET a = 1                        |                          | ends with a space
+            Update              | UPDATE scratch.r SET a = 1                           |                          | outside its allowed_sites
+            Update              | UPDATE us.r SET a = 1                                |                          | iad
+            CreateTableAsSelect | CREATE OR REPLACE TABLE scratch.r AS TABLE scratch.r | hive.scratch.r           | outside its allowed_sites
+            Insert              | INSERT INTO us.open TABLE us.p                       | hive.us.open hive.us.p   | through ice.s.open
+            RenameTable         | ALTER TABLE us.r RENAME TO q                         | hive.us.r hive.us.q      | cannot tell what
+            CreateView          | CREATE OR REPLACE VIEW scratch.secret AS VALUES 1    | hive.scratch.secret      | fra
             DropTable           | DROP TABLE unlisted.t                                | hive.unlisted.t          | does not say where
             """)
     void aStatementKeepsToTheAllowedSitesOfAllThatItTouches(String type, String sql, String tables, String outcome) {
         for (Bench.FakeCoordinator cluster : Set.of(bench.fra, bench.iad)) {
             cluster.views.put("hive.scratch.v", Set.of("hive.scratch.v", "hive.us.p"));
+            cluster.redirects.putAll(
+                    Map.of("hive.scratch.r", "ice.us.r", "hive.us.r", "ice.us.r", "hive.us.open", "ice.s.open"));
             cluster.views.put("hive.scratch.secret", null);
             cluster.views.put("hive.sales.u", Set.of("hive.us.p"));
             cluster.viewTexts.put("hive.scratch.f", "SELECT * FROM TABLE(pg.system.query('TABLE p'))");
