@@ -128,6 +128,10 @@ def test_the_command_is_started_as_it_would_be_without_run(run: Run) -> None:
     assert sorted(line for line in under.splitlines() if b"TOLLGATE_" not in line) == sorted(bare.splitlines())
 
 
+def test_javas_own_log_stays_out_of_the_commands_output(run: Run) -> None:
+    assert run.output("echo", "ran", env={**os.environ, "JAVA_TOOL_OPTIONS": "-verbose:gc"}) == b"ran\n"
+
+
 @pytest.mark.parametrize(("command", "status"), [("./absent", 127), ("./query.json", 126), ("./script", 127)])
 def test_a_command_that_cannot_start_is_cancelled(run: Run, command: str, status: int) -> None:
     (run.folder / "script").write_text("#!/absent\n")
