@@ -6,7 +6,11 @@ Found by a tester that was a model, on real processes. A cell of three sites inh
 
 **Cause.** [NEW54's fix](bug-NEW54-witnesses-of-founding-sites.md) counted inherited sites as the cell's witnesses, and three of seven is under half.
 
-**Fix.** A site that came from a cell that is now fenced is not awaited. If its agent answers, what it has seen still counts against the log. The stored list has the topology's version, so that replaying the log cannot take it back.
+**Fix.** Half of a cell's sites are enough whether those that came from a fenced cell are counted or left out. The stored list has the topology's version, so that replaying the log cannot take it back.
+
+**A wrong first fix.** It never counted inherited sites. A new tester showed that a rebuilt region then hung on the one site that it had gained since. `WitnessCallTest.inheritedSitesCountIfTheyAnswer` shows that.
+
+**Limit.** Inherited sites that are silent are given up, though they may remember more. That widens [J1](bug-J1-rollback-without-a-witness.md) for an heir with few other sites.
 
 **Set aside.** Never counting a site that has moved. A cell that grew by moves between healthy cells would then have too few witnesses.
 

@@ -23,6 +23,7 @@ import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
@@ -35,7 +36,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -212,7 +212,7 @@ public final class Replica implements AutoCloseable {
     }
 
     /** The sites whose nodes a starting cell does not wait for. Empty until the cell has reached feature level 2. */
-    public Optional<Set<String>> otherSites() {
+    public Optional<OtherSites.Names> otherSites() {
         return consensus.otherSites();
     }
 

@@ -13,6 +13,7 @@ import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.LocalReplica;
@@ -25,7 +26,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +126,7 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-    public Optional<Set<String>> otherSites() {
+    public Optional<OtherSites.Names> otherSites() {
         return replica.otherSites();
     }
 

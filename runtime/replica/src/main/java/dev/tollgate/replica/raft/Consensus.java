@@ -9,6 +9,7 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
 import dev.tollgate.replica.store.Threads;
@@ -18,7 +19,6 @@ import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -217,7 +217,7 @@ public final class Consensus implements AutoCloseable {
     }
 
     /** The sites whose nodes a starting cell does not wait for. Empty until the cell has reached feature level 2. */
-    public Optional<Set<String>> otherSites() {
+    public Optional<OtherSites.Names> otherSites() {
         return engine.machine.otherSites();
     }
 

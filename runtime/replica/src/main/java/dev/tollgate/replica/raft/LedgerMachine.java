@@ -22,7 +22,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -126,7 +125,7 @@ final class LedgerMachine extends BaseStateMachine {
         return terms;
     }
 
-    Optional<Set<String>> otherSites() {
+    Optional<OtherSites.Names> otherSites() {
         return otherSites.names();
     }
 

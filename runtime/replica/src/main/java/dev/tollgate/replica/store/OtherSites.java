@@ -13,13 +13,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sites whose nodes a starting cell does not wait for: the retired, another cell's, and those that it has from a
- * fenced cell, which may have been lost with that. They have a file of their own, since a start applies nothing before
- * that wait. An old folder knows no newer site, and so waits for it.
+ * The sites whose nodes a starting cell need not wait for. They have a file of their own, since a start applies nothing
+ * before that wait. An old folder knows no newer site, and so waits for it.
  */
 public final class OtherSites {
+    /**
+     * Two ways to count the cell's sites.
+     *
+     * @param notOwn retired, or another cell's
+     * @param notOwnOrInherited those, and the sites that came from a fenced cell, which may have been lost with it
+     */
+    public record Names(Set<String> notOwn, Set<String> notOwnOrInherited) {}
+
     /** @param version of the topology, so that replaying the log does not take the file back */
-    private record Stored(long version, Set<String> names) {}
+    private record Stored(long version, Names names) {}
 
     private final DataFolder data;
     private volatile @Nullable Stored stored;
@@ -38,7 +45,7 @@ public final class OtherSites {
     }
 
     /** Empty below feature level 2, where nodes may be of a release that stores nothing of what it has seen. */
-    public Optional<Set<String>> names() {
+    public Optional<Names> names() {
         return Optional.ofNullable(stored).map(Stored::names);
     }
 
@@ -65,14 +72,18 @@ public final class OtherSites {
                 .filter(move -> fenced.test(move.formerOwner()))
                 .map(move -> estate.resource(move.to()).name())
                 .collect(Collectors.toSet());
+        IntPredicate notOwn =
+                site -> estate.cellOfSite(site) != cell || estate.site(site).state() == Site.State.RETIRED;
+        IntPredicate inherited = site ->
+                bequeathed.contains(estate.resource(estate.compute(site)).name());
         return new Stored(
-                estate.charter().version(),
-                IntStream.range(0, estate.siteCount())
-                        .filter(site -> estate.cellOfSite(site) != cell
-                                || estate.site(site).state() == Site.State.RETIRED
-                                || bequeathed.contains(
-                                        estate.resource(estate.compute(site)).name()))
-                        .mapToObj(site -> estate.site(site).name())
-                        .collect(Collectors.toUnmodifiableSet()));
+                estate.charter().version(), new Names(sites(estate, notOwn), sites(estate, notOwn.or(inherited))));
+    }
+
+    private static Set<String> sites(Estate estate, IntPredicate wanted) {
+        return IntStream.range(0, estate.siteCount())
+                .filter(wanted)
+                .mapToObj(site -> estate.site(site).name())
+                .collect(Collectors.toUnmodifiableSet());
     }
 }

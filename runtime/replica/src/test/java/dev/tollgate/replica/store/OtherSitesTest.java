@@ -27,11 +27,11 @@ class OtherSitesTest {
     @Test
     void aStartKnowsWhichSitesHadBeenRetiredOrMoved() throws IOException {
         OtherSites running = open(founding);
-        assertThat(running.names()).contains(Set.of("d"));
+        assertThat(running.names()).contains(notOwn("d"));
 
         running.follow(new Estate(config(Site.State.RETIRED, List.of("a", "b", "d"), List.of("c"))), cell -> false);
 
-        assertThat(open(founding).names()).contains(Set.of("a", "c"));
+        assertThat(open(founding).names()).contains(notOwn("a", "c"));
     }
 
     @Test
@@ -40,10 +40,10 @@ class OtherSitesTest {
         OtherSites running = open(founding);
 
         running.follow(moved, cell -> false);
-        assertThat(open(founding).names()).contains(Set.of());
+        assertThat(open(founding).names()).contains(notOwn());
 
         running.follow(moved, cell -> cell == 1);
-        assertThat(open(founding).names()).contains(Set.of("d"));
+        assertThat(open(founding).names()).contains(new OtherSites.Names(Set.of(), Set.of("d")));
     }
 
     @Test
@@ -52,7 +52,7 @@ class OtherSitesTest {
 
         open(founding).follow(new Estate(founding), cell -> false);
 
-        assertThat(open(founding).names()).contains(Set.of());
+        assertThat(open(founding).names()).contains(notOwn());
     }
 
     @Test
@@ -64,7 +64,11 @@ class OtherSitesTest {
 
         running.follow(new Estate(founding), cell -> false);
 
-        assertThat(open(old).names()).contains(Set.of("d"));
+        assertThat(open(old).names()).contains(notOwn("d"));
+    }
+
+    private static OtherSites.Names notOwn(String... sites) {
+        return new OtherSites.Names(Set.of(sites), Set.of(sites));
     }
 
     private ClusterConfig movedToEu() {

@@ -7,6 +7,7 @@ import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.NodeConfig;
@@ -68,8 +69,8 @@ public interface LocalReplica extends AutoCloseable {
     default void witnessed(String node, Position entry, long stamp) {}
 
     /** The sites whose nodes a starting cell does not wait for. Empty until the cell has reached feature level 2. */
-    default Optional<Set<String>> otherSites() {
-        return Optional.of(Set.of());
+    default Optional<OtherSites.Names> otherSites() {
+        return Optional.of(new OtherSites.Names(Set.of(), Set.of()));
     }
 
     /** The other nodes have had their say since this one started. */

@@ -10,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
@@ -35,7 +36,7 @@ public final class Sightings implements AutoCloseable {
 
     private final Path file;
     private final String cluster;
-    private final long foundingVersion;
+    private final ClusterConfig founding;
 
     /** By the cell's number, which it keeps for ever. */
     private final Map<Integer, Envelope.Commit> furthest = new ConcurrentSkipListMap<>();
@@ -50,7 +51,7 @@ public final class Sightings implements AutoCloseable {
     public Sightings(Path file, ClusterConfig founding) {
         this.file = file;
         cluster = Identity.of(founding, "").cluster();
-        foundingVersion = founding.version();
+        this.founding = founding;
         try {
             if (Files.exists(file)) {
                 Files.readAllLines(file, ISO_8859_1).forEach(this::recall);
@@ -64,15 +65,24 @@ public final class Sightings implements AutoCloseable {
 
     /**
      * The file is written in place, so a power loss may tear a line. A line of another founding is of another cluster,
-     * unless the present founding is a later one, which an agent is given whenever a cell is added.
+     * unless the present founding descends from it, as does the one that an agent is given when a cell is added.
      */
     private void recall(String line) {
         String[] words = line.split(" ", -1);
-        if (words.length == 7
+        if (words.length == 9
                 && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))
-                && (words[0].equals(cluster) || number(words[1]) < foundingVersion)) {
-            keep(new Envelope.Commit((int) number(words[2]), number(words[3]), number(words[4]), number(words[5])));
+                && (words[0].equals(cluster)
+                        || descendsFrom(number(words[1]), (int) number(words[2]), number(words[3])))) {
+            keep(new Envelope.Commit((int) number(words[4]), number(words[5]), number(words[6]), number(words[7])));
         }
+    }
+
+    /** A cluster's list of resources only grows. */
+    private boolean descendsFrom(long version, int resourceCount, long resourcesHash) {
+        List<String> resources = founding.resources();
+        return version < founding.version()
+                && resourceCount <= resources.size()
+                && resources.subList(0, resourceCount).hashCode() == resourcesHash;
     }
 
     Envelope.@Nullable Commit of(int cell) {
@@ -92,7 +102,14 @@ public final class Sightings implements AutoCloseable {
     }
 
     private String line(Envelope.Commit seen) {
-        return checked(LongStream.of(foundingVersion, seen.cell(), seen.term(), seen.index(), seen.stamp())
+        return checked(LongStream.of(
+                        founding.version(),
+                        founding.resources().size(),
+                        founding.resources().hashCode(),
+                        seen.cell(),
+                        seen.term(),
+                        seen.index(),
+                        seen.stamp())
                 .mapToObj(Sightings::hex)
                 .collect(Collectors.joining(" ", cluster + " ", "")));
     }

@@ -1,6 +1,7 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
@@ -42,7 +43,7 @@ final class WitnessCall {
     void start(
             Vertx vertx,
             Supplier<List<Peer>> listed,
-            Supplier<Optional<Set<String>>> otherSites,
+            Supplier<Optional<OtherSites.Names>> otherSites,
             Consumer<String> call,
             Consumer<Hearing> tell) {
         long deadlineMs = Monotonic.millis() + WAIT_MS;
@@ -71,7 +72,7 @@ final class WitnessCall {
      * @param otherSites empty in a cell that is not yet upgraded. Its agents may have stored nothing, and it does not know
      *     which of them are gone for good, so one is enough.
      */
-    Hearing hearing(List<Peer> nodes, Optional<Set<String>> otherSites, boolean timeIsUp) {
+    Hearing hearing(List<Peer> nodes, Optional<OtherSites.Names> otherSites, boolean timeIsUp) {
         if (nodes.stream().allMatch(this::isHeard)) {
             return Hearing.ENOUGH;
         }
@@ -82,7 +83,8 @@ final class WitnessCall {
                 nodes.stream().filter(node -> node.role() == Role.AGENT).toList();
         boolean enough = heard.containsValue(Memory.LIVE)
                 || otherSites
-                        .map(others -> hasHeardOwnSites(agents, others))
+                        .map(others -> hasHeardOwnSites(agents, others.notOwn())
+                                || hasHeardOwnSites(agents, others.notOwnOrInherited()))
                         .orElseGet(() -> agents.stream().anyMatch(this::isHeard));
         return enough ? Hearing.ENOUGH : Hearing.ASKED;
     }

@@ -47,6 +47,17 @@ class SightingsTest {
     }
 
     @Test
+    void aMachineThatJoinsFromAnotherClusterBringsNothingAlong() {
+        try (Sightings pilot = open(ClusterConfig.found(topology("pilot", 10)))) {
+            pilot.note(SEEN);
+        }
+
+        try (Sightings after = open(founding(10).amend(topology(11)))) {
+            assertThat(after.of(2)).isNull();
+        }
+    }
+
+    @Test
     void norDoesALaterFoundingBringAnotherClustersSightingsBack() {
         try (Sightings before = open(10)) {
             before.note(new Envelope.Commit(0, 1, 1, 1));
@@ -103,8 +114,12 @@ class SightingsTest {
     }
 
     private static Topology topology(int cores) {
+        return topology("a", cores);
+    }
+
+    private static Topology topology(String site, int cores) {
         String text =
-                "{\"sites\": [{\"name\": \"a\", \"region\": \"r\", \"servers\": 1, \"cores_per_server\": %d}], \"links\": []}";
-        return Json.parse(text.formatted(cores).getBytes(StandardCharsets.UTF_8), Topology.class);
+                "{\"sites\": [{\"name\": \"%s\", \"region\": \"r\", \"servers\": 1, \"cores_per_server\": %d}], \"links\": []}";
+        return Json.parse(text.formatted(site, cores).getBytes(StandardCharsets.UTF_8), Topology.class);
     }
 }

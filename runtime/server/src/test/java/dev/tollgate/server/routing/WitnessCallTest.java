@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.server.routing.WitnessCall.Memory;
 import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.NodeConfig;
@@ -73,8 +74,27 @@ class WitnessCallTest {
 
     @Test
     void aCellWithNoSiteOfItsOwnCountsAll() {
-        assertThat(call.hearing(NODES, Optional.of(Set.of("a", "b", "c", "far")), true))
-                .isEqualTo(Hearing.ASKED);
+        assertThat(call.hearing(NODES, notOwn("a", "b", "c", "far"), true)).isEqualTo(Hearing.ASKED);
+    }
+
+    @Test
+    void inheritedSitesCountIfTheyAnswer() {
+        Stream.of("a", "b").forEach(node -> call.heard(node, Memory.STORED));
+
+        assertThat(hearingWithTwoInherited()).isEqualTo(Hearing.ENOUGH);
+    }
+
+    @Test
+    void andAreNotAwaitedIfTheyAreDark() {
+        assertThat(hearingWithTwoInherited()).isEqualTo(Hearing.ASKED);
+
+        call.heard("c", Memory.STORED);
+
+        assertThat(hearingWithTwoInherited()).isEqualTo(Hearing.ENOUGH);
+    }
+
+    private Hearing hearingWithTwoInherited() {
+        return call.hearing(NODES, Optional.of(new OtherSites.Names(Set.of("far"), Set.of("far", "a", "b"))), true);
     }
 
     @Test
@@ -83,8 +103,7 @@ class WitnessCallTest {
                 new NodeConfig.Peer("lost", NodeConfig.Role.REPLICA, "a", "sa", "127.0.0.1:1", "127.0.0.1:2", null);
         Stream.of("a", "b", "c").forEach(node -> call.heard(node, Memory.NONE));
 
-        assertThat(call.hearing(
-                        Stream.concat(NODES.stream(), Stream.of(lost)).toList(), Optional.of(Set.of("far")), true))
+        assertThat(call.hearing(Stream.concat(NODES.stream(), Stream.of(lost)).toList(), notOwn("far"), true))
                 .isEqualTo(Hearing.ENOUGH);
     }
 
@@ -114,7 +133,11 @@ class WitnessCallTest {
         assertThat(Binary.decode(old, Envelope.Commit.class)).isEqualTo(new Envelope.Commit(1, 2, 3, 0));
     }
 
+    private static Optional<OtherSites.Names> notOwn(String... sites) {
+        return Optional.of(new OtherSites.Names(Set.of(sites), Set.of(sites)));
+    }
+
     private Hearing hearing(boolean timeIsUp) {
-        return call.hearing(NODES, Optional.of(Set.of("far")), timeIsUp);
+        return call.hearing(NODES, notOwn("far"), timeIsUp);
     }
 }
