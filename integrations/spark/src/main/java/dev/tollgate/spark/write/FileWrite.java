@@ -4,13 +4,18 @@ import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.PinnedRdd;
 import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.run.HomeLease;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.run.Statement;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.RebalancePartitions;
 import org.apache.spark.sql.catalyst.plans.logical.RepartitionOperation;
@@ -22,10 +27,12 @@ import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
+import org.apache.spark.sql.execution.datasources.V1WritesUtils;
 import org.apache.spark.sql.execution.datasources.WriteFiles;
 import org.apache.spark.sql.execution.datasources.WriteFilesExec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.collection.immutable.Seq;
 
 /**
  * A write to a table of files. Spark's command deletes before it asks for rows, so it starts only once all of them are at
@@ -101,18 +108,33 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
     }
 
     /** A task that gets several partitions end to end needs a new sort, since a write relies on their order. */
-    private SparkPlan placed(SparkPlan plan) {
+    SparkPlan placed(SparkPlan plan) {
         if (plan instanceof WriteFilesExec) {
-            return Plans.mapChildren(plan, this::placed);
+            return Plans.mapChildren(plan, rows -> placed(rows, orderForWriter(rows)));
         }
+        // Without that step, Spark's command adds the sort that it needs.
+        return placed(plan, plan.outputOrdering());
+    }
+
+    /** The plan's own order may not do, since Spark drops the sort of partitions that have one row each. */
+    private Seq<SortOrder> orderForWriter(SparkPlan rows) {
+        List<SortOrder> required = Scala.list(insert.requiredOrdering());
+        Seq<Expression> keys = Scala.seq(required.stream().map(SortOrder::child).toList());
+        return V1WritesUtils.isOrderingMatched(keys, rows.outputOrdering())
+                ? rows.outputOrdering()
+                : Scala.seq(Stream.concat(required.stream(), Scala.list(rows.outputOrdering()).stream())
+                        .toList());
+    }
+
+    private SparkPlan placed(SparkPlan plan, Seq<SortOrder> order) {
         if (keepsLayout()) {
             return PlacedExec.of(plan);
         }
         SparkPlan placed = PlacedExec.regrouped(plan instanceof SortExec sort && !sort.global() ? sort.child() : plan);
-        return plan.outputOrdering().isEmpty() ? placed : new SortExec(plan.outputOrdering(), false, placed, 0);
+        return order.isEmpty() ? placed : new SortExec(order, false, placed, 0);
     }
 
-    private static SparkPlan withRows(SparkPlan step, RDD<InternalRow> rows) {
+    static SparkPlan withRows(SparkPlan step, RDD<InternalRow> rows) {
         return step instanceof PlacedExec
                 ? RowsExec.of(step, rows)
                 : Plans.mapChildren(step, child -> withRows(child, rows));
