@@ -1,6 +1,7 @@
 package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.LateNames;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
@@ -18,7 +19,6 @@ import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.TableIdentifier;
-import org.apache.spark.sql.catalyst.analysis.PlanWithUnresolvedIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.plans.logical.CreateTable;
@@ -33,10 +33,8 @@ import org.apache.spark.sql.execution.command.CreateDataSourceTableCommand;
 import org.apache.spark.sql.execution.command.LoadDataCommand;
 import org.apache.spark.sql.execution.datasources.CreateTempViewUsing;
 import org.apache.spark.sql.execution.datasources.DataSource;
-import scala.Function2;
 import scala.Option;
 import scala.collection.immutable.Map;
-import scala.collection.immutable.Seq;
 import scala.runtime.BoxedUnit;
 import scala.util.Try;
 
@@ -50,15 +48,6 @@ public record DriverReads(SparkSession session, Settings settings) {
 
     /** The driver reads a file for its schema. Any other source may read what it likes there, as Delta does its log. */
     private static final Set<String> INFER_IN_DRIVER = Set.of("orc", "avro");
-
-    /** Gives a name's plan, once an IDENTIFIER clause has become a name. */
-    private record CheckedName(DriverReads reads, Function2<Seq<String>, Seq<LogicalPlan>, LogicalPlan> plan)
-            implements Function2<Seq<String>, Seq<LogicalPlan>, LogicalPlan> {
-        @Override
-        public LogicalPlan apply(Seq<String> name, Seq<LogicalPlan> children) {
-            return reads.beforeResolution(plan.apply(name, children));
-        }
-    }
 
     public static void addTo(SparkSessionExtensions extensions, Settings settings) {
         if (settings.folders().residency().allowsAll(settings.sites().keySet())) {
@@ -87,9 +76,6 @@ public record DriverReads(SparkSession session, Settings settings) {
                             source.format(), source.userSpecifiedSchema().isDefined(), path));
         } else if (plan instanceof UnresolvedRelation relation) {
             checkName(Scala.list(relation.multipartIdentifier()));
-        } else if (plan instanceof PlanWithUnresolvedIdentifier late && !(late.planBuilder() instanceof CheckedName)) {
-            return beforeResolution(
-                    late.copy(late.identifierExpr(), late.children(), new CheckedName(this, late.planBuilder())));
         }
         // The table of an INSERT or of time travel is a field, and not a child.
         for (Object field : Scala.list(plan.productIterator().toList())) {
@@ -97,7 +83,8 @@ public record DriverReads(SparkSession session, Settings settings) {
                 checkName(Scala.list(relation.multipartIdentifier()));
             }
         }
-        return (LogicalPlan) plan.mapChildren(this::beforeResolution);
+        return (LogicalPlan) LateNames.applying(plan, DriverReads.class, this::beforeResolution)
+                .mapChildren(this::beforeResolution);
     }
 
     private void checkCommand(LogicalPlan command) {

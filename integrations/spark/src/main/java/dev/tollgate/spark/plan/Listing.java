@@ -4,8 +4,10 @@ import dev.tollgate.spark.PlacementException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
@@ -13,6 +15,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.UnresolvedDataSource;
 import org.apache.spark.sql.execution.FileSourceScanExec;
@@ -21,6 +24,7 @@ import org.apache.spark.sql.execution.datasources.FileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
 import org.apache.spark.sql.execution.datasources.NoopCache$;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
 import scala.Tuple2;
 import scala.jdk.javaapi.CollectionConverters;
@@ -46,7 +50,7 @@ public final class Listing {
         conf = relation.sparkSession().sessionState().newHadoopConfWithOptions(relation.options());
     }
 
-    /** For a plan that is not yet resolved. Of several patterns, Spark would keep only what they matched. */
+    /** For a plan that is not yet resolved. Of several patterns, or of one in SQL, Spark would keep only what they matched. */
     public static LogicalPlan keepingPatterns(LogicalPlan plan) {
         if (plan instanceof UnresolvedDataSource source && source.paths().exists(Listing::isPattern)) {
             var options = source.options();
@@ -57,7 +61,17 @@ public final class Listing {
             return source.copy(
                     source.format(), source.userSpecifiedSchema(), options, source.isStreaming(), source.paths());
         }
-        return plan.analyzed() ? plan : (LogicalPlan) plan.mapChildren(Listing::keepingPatterns);
+        if (plan instanceof UnresolvedRelation files
+                && files.multipartIdentifier().size() == 2
+                && isPattern(files.multipartIdentifier().last())) {
+            Map<String, String> options = new HashMap<>(files.options().asCaseSensitiveMap());
+            options.put(PATTERN + 0, files.multipartIdentifier().last());
+            return files.copy(files.multipartIdentifier(), new CaseInsensitiveStringMap(options), files.isStreaming());
+        }
+        return plan.analyzed()
+                ? plan
+                : (LogicalPlan) LateNames.applying(plan, Listing.class, Listing::keepingPatterns)
+                        .mapChildren(Listing::keepingPatterns);
     }
 
     /** Refuses a scan of those files, if they may not be all. */

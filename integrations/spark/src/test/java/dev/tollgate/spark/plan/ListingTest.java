@@ -79,13 +79,30 @@ class ListingTest {
 
     @Test
     void severalPatternsAreCheckedAsOneIs() throws IOException {
-        Files.move(lake.resolve("t/o=fra"), lake.resolve("t/fra"));
-        shard = Files.move(shard, lake.resolve("t/sin"));
-        folders = new Folders(
-                List.of(folders.all().get(1), new Folder("sin", "file:" + shard + "/", List.of("sin"), null, false)),
-                "fra");
+        useFoldersThatAreNoPartitions();
         whileUnmounted(() ->
                 assertThatThrownBy(() -> scanned(read("t/*/day=1 t/*/day=2"))).hasMessageContaining("sees nothing in"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM text.`LAKE/t/*/day=1`",
+                "SELECT * FROM text.`LAKE/t/{fra,sin}/day=1` WITH (lineSep = ',')",
+                "SELECT * FROM IDENTIFIER('text.`LAKE/t/*/day=1`')",
+                "WITH days AS (SELECT * FROM text.`LAKE/t/*/day=1`) SELECT * FROM days",
+                "SELECT * FROM range(2) WHERE string(id) IN (SELECT value FROM text.`LAKE/t/*/day=1`)"
+            })
+    void aPatternInSqlIsCheckedAsAReadersIs(String statement) throws IOException {
+        useFoldersThatAreNoPartitions();
+        String sql = statement.replace("LAKE", lake.toString());
+        Dataset<Row> early = whileUnmounted(() -> {
+            Dataset<Row> rows = spark.sql(sql);
+            assertThatThrownBy(() -> scanned(rows)).hasMessageContaining("sees nothing in");
+            return rows;
+        });
+        assertThatThrownBy(() -> scanned(early)).hasMessageContaining("Make the view or DataFrame again");
+        assertThat(scanned(spark.sql(sql))).isEqualTo(2);
     }
 
     @Test
@@ -149,6 +166,14 @@ class ListingTest {
         Dataset<Row> early = read("t/*/*/*.csv");
         Files.writeString(shard.resolve("day=1/later.csv"), "1\n");
         assertThat(scanned(early)).isEqualTo(4);
+    }
+
+    private void useFoldersThatAreNoPartitions() throws IOException {
+        Files.move(lake.resolve("t/o=fra"), lake.resolve("t/fra"));
+        shard = Files.move(shard, lake.resolve("t/sin"));
+        folders = new Folders(
+                List.of(folders.all().get(1), new Folder("sin", "file:" + shard + "/", List.of("sin"), null, false)),
+                "fra");
     }
 
     private void createTable(String folder) {
