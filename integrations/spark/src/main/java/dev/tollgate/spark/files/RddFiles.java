@@ -2,6 +2,8 @@ package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.PinnedRdd;
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
@@ -11,6 +13,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -40,7 +43,11 @@ record RddFiles(Settings settings) {
                 Stream.of(source.rdd().partitions())
                         .flatMap(partition -> files(partition, source.placed()))
                         .forEach(this::check);
-                patterns(source.rdd()).forEach(settings.folders()::checkMatchesKeptAtHome);
+                if (source.rdd() instanceof HadoopRDD<?, ?> old) {
+                    checkListing(old, old.getJobConf());
+                } else if (source.rdd() instanceof NewHadoopRDD<?, ?> current) {
+                    checkListing(current, current.getConf());
+                }
                 boolean placed = source.placed() || source.rdd() instanceof PinnedRdd;
                 Scala.list(source.rdd().dependencies()).forEach(parent -> left.push(new Source(parent.rdd(), placed)));
             }
@@ -57,13 +64,37 @@ record RddFiles(Settings settings) {
     }
 
     /** Its partitions have only the files that the driver saw when they were first asked for. */
-    private static Stream<Path> patterns(RDD<?> rdd) {
-        Configuration conf = rdd instanceof HadoopRDD<?, ?> old
-                ? old.getJobConf()
-                : rdd instanceof NewHadoopRDD<?, ?> current ? current.getConf() : null;
-        return conf == null
-                ? Stream.empty()
-                : Stream.of(FileInputFormat.getInputPaths(new JobConf(conf))).map(path -> Plans.qualified(path, conf));
+    private void checkListing(RDD<?> rdd, Configuration conf) {
+        Folders folders = settings.folders();
+        List<Path> patterns = Stream.of(FileInputFormat.getInputPaths(new JobConf(conf)))
+                .map(path -> Plans.qualified(path, conf))
+                .toList();
+        patterns.forEach(folders::checkMatchesKeptAtHome);
+        Set<Folder> listed = foldersOf(rdd.partitions());
+        List<Folder> unlisted = patterns.stream()
+                .flatMap(folders::abroadMatching)
+                .distinct()
+                .filter(folder -> !listed.contains(folder))
+                .toList();
+        if (unlisted.isEmpty()) {
+            return;
+        }
+        unlisted.forEach(folder -> folders.checkVisible(folder, conf));
+        Set<Folder> listedNow = foldersOf(rdd.getPartitions());
+        for (Folder folder : unlisted) {
+            if (listedNow.contains(folder)) {
+                throw new PlacementException("Spark listed this RDD's files when the driver did not see those in "
+                        + folder.path() + ", which is kept at " + folder.sites()
+                        + ", so the result would lack their rows. Make the RDD again.");
+            }
+        }
+    }
+
+    private Set<Folder> foldersOf(Partition[] partitions) {
+        return Stream.of(partitions)
+                .flatMap(partition -> files(partition, false))
+                .flatMap(file -> settings.folders().enclosing(file).stream())
+                .collect(Collectors.toSet());
     }
 
     /** A statement's own scans were checked when it was cut. An RDD that it reads was not. */

@@ -77,16 +77,19 @@ public record Folders(List<Folder> all, String home) {
 
     /** Refuses an RDD of all that a pattern matches, if that could be in a folder that the driver's site lacks, seen or not. */
     public void checkMatchesKeptAtHome(Path pattern) {
+        abroadMatching(pattern).forEach(folder -> checkKeptAtHome(new Path(folder.path())));
+    }
+
+    /** The folders with a copy elsewhere in which a pattern could match, seen or not. */
+    public Stream<Folder> abroadMatching(Path pattern) {
         List<String> alternatives = Failable.get(() -> GlobExpander.expand(Folder.normal(pattern)));
-        for (String alternative : alternatives) {
-            all.stream()
-                    .filter(folder -> !folder.sites().contains(home) && mayOverlap(alternative, folder))
-                    // A folder inside it may have all the matches.
-                    .filter(folder -> enclosing(new Path(alternative))
-                            .filter(inner -> inner.path().startsWith(folder.path()) && !inner.equals(folder))
-                            .isEmpty())
-                    .forEach(folder -> checkKeptAtHome(new Path(folder.path())));
-        }
+        return alternatives.stream()
+                .flatMap(alternative -> all.stream()
+                        .filter(folder -> isAbroad(folder) && mayOverlap(alternative, folder))
+                        // A folder inside it may have all the matches.
+                        .filter(folder -> enclosing(new Path(alternative))
+                                .filter(inner -> inner.path().startsWith(folder.path()) && !inner.equals(folder))
+                                .isEmpty()));
     }
 
     /** For a command that notes which partitions it finds. */
@@ -95,7 +98,7 @@ public record Folders(List<Folder> all, String home) {
     }
 
     /** The driver lists every table's files. Spark would take a folder that it cannot see for one without rows. */
-    void checkVisible(Folder folder, Configuration conf) {
+    public void checkVisible(Folder folder, Configuration conf) {
         if (!hasFiles(folder, conf)) {
             throw new PlacementException("The driver sees nothing in " + folder.path() + ", which is kept at "
                     + folder.sites() + ", so the result could lack its rows. Mount it at " + home
