@@ -43,7 +43,9 @@ final class Tamperer implements AutoCloseable {
         while (!server.isClosed()) {
             try (Socket reader = server.accept();
                     Socket source = new Socket(server.getInetAddress(), targetPort)) {
-                String request = head(reader.getInputStream());
+                // It passes no receipts on, so it must promise none.
+                String request = head(reader.getInputStream())
+                        .replaceAll("(?i)(Tollgate-Receipts|Transfer-Encoding):.*\r\n", "");
                 source.getOutputStream()
                         .write(request.replaceFirst("\r\n", "\r\nConnection: close\r\n")
                                 .getBytes(US_ASCII));
@@ -57,6 +59,8 @@ final class Tamperer implements AutoCloseable {
                 for (byte[] version : versions) {
                     out.write(version);
                 }
+                // Closing with receipts unread would reset the connection, and lose the end of the stream.
+                reader.getInputStream().transferTo(OutputStream.nullOutputStream());
             } catch (IOException closed) {
                 // The stream's job, or the test, is over.
             }
