@@ -10,6 +10,6 @@ Found by comparing the manual with the last release's promise, that a query fail
 As in the release, a stage that is running goes on until its lease runs out. An overwrite that has already deleted its old rows still waits, since to fail would leave its table empty.
 
 **Test.** `ContactTest`, which timed out without the probes, and `Stages.downBetweenStages` in `testing/spark/run stages`. That case used to require that a statement outlives an outage of 50 s, against the promise.
-It now requires the failure after about 10 s, and plain Spark's result once Tollgate is back.
+It now requires the failure after about 10 s, that each of its reservations is released once, and plain Spark's result once Tollgate is back. `brieflyDownBetweenStages` requires that a statement outlives an outage of 6 s.
 
 **Cost.** A statement no longer survives a long outage between its stages. One that waits makes a call each second.

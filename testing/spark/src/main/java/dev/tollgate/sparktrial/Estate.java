@@ -203,9 +203,17 @@ final class Estate {
 
     /** Stops that site's relay, until the result is closed. */
     AutoCloseable freezeRelay(String site) throws IOException {
-        String pid = nodes("relay", site).get(0).get("pid").asText();
-        Processes.run("bash", "-c", "kill -STOP " + pid);
-        return () -> Processes.run("bash", "-c", "kill -CONT " + pid);
+        return freeze("relay", site);
+    }
+
+    AutoCloseable freeze(String roles, String sites) throws IOException {
+        String pids = String.join(
+                " ",
+                nodes(roles, sites).stream()
+                        .map(node -> node.get("pid").asText())
+                        .toList());
+        Processes.run("bash", "-c", "kill -STOP " + pids);
+        return () -> Processes.run("bash", "-c", "kill -CONT " + pids);
     }
 
     /** The cell's whole history. */

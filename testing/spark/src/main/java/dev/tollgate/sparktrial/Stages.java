@@ -18,6 +18,8 @@ record Stages(Trial trial, Analyst analyst) {
     /** The 10 s for which Tollgate may be out of reach, and some for a busy machine. The stage's own wait is longer. */
     private static final int MOST_OUTAGE_S = 18;
 
+    private static final int BRIEF_OUTAGE_S = 6;
+
     void run(boolean shortForm) throws Exception {
         analyst.rows("SET spark.tollgate.maxWaitSeconds = 0");
         finishes("more parts than the estate has cores", branches(Estate.CORES + 1));
@@ -30,6 +32,7 @@ record Stages(Trial trial, Analyst analyst) {
         overBudgetBeforeItBegins();
         if (!shortForm) {
             quotaIsTakenHalfway();
+            brieflyDownBetweenStages();
             downBetweenStages();
         }
         analyst.rows("RESET spark.tollgate.maxWaitSeconds");
@@ -62,19 +65,33 @@ record Stages(Trial trial, Analyst analyst) {
         check(running.join(), COUNT);
     }
 
-    private void downBetweenStages() throws Exception {
+    private void brieflyDownBetweenStages() throws Exception {
         String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
-        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("Tollgate is down between two stages");
+        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("Tollgate is briefly down between two stages");
+        try (AutoCloseable frozen = trial.estate.freeze("replica|agent", ".*")) {
+            TimeUnit.SECONDS.sleep(BRIEF_OUTAGE_S);
+        }
+        trial.estate.tollgate("cancel", other);
+        check(running.join(), COUNT);
+    }
+
+    private void downBetweenStages() throws Exception {
+        String label = "Tollgate is down between two stages";
+        String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
+        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage(label);
         trial.estate.kill("replica|agent", ".*");
         long downNanos = System.nanoTime();
         String error = running.join().error();
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - downNanos);
-        System.out.printf("%n== Tollgate is down between two stages%n   after %d s: %s%n", seconds, error);
+        System.out.printf("%n== %s%n   after %d s: %s%n", label, seconds, error);
         trial.checks.that(error.contains("Tollgate cannot be reached"), "it did not fail for that");
         trial.checks.that(seconds >= 8 && seconds <= MOST_OUTAGE_S, "it did not fail after about 10 s");
         trial.estate.tollgate("up");
         trial.estate.tollgate("cancel", other);
         finishes("the same statement, once Tollgate is back", COUNT);
+        trial.checks.that(
+                trial.estate.bill(label).isEachReleasedOnce(),
+                "the failed statement did not release each reservation once");
     }
 
     private CompletableFuture<Analyst.Reply> keptFromItsLastStage(String label) throws Exception {
