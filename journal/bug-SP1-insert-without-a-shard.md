@@ -14,7 +14,8 @@ that ended before the stage did. A stage's slots close when it ends, so a thread
 **Test.** `SupervisorTest` lets a step end after it was given up.
 
 **Rerun.** `spark_lost_shard.py` ends with 2 as it stands: it looks up the cores that the statement holds at fra during the transfer, and a transfer now holds
-none. With 0 as that figure's default, it holds, with the cut and with the killed agent.
+none. With 0 as that figure's default, it holds, with the cut and with the killed agent. That copy was run again later, once with each fault, and wrote all 300,000 rows.
+On 00a83f6 it lost sin's 150,000 both times.
 
 An earlier version kept the threads' writes, and guarded each with a comparison. That gave the right rows, but a late write could still empty the next stage's
 list of work while it was being planned.

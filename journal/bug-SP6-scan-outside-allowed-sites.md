@@ -15,3 +15,6 @@ every job now names its site, and the scheduler starts no task elsewhere: see [J
 **Rerun.** `spark_stray_scan_skips.py` holds. `spark_answers.py strays` ends with 2, as if its set-up had failed: it insists that its statement runs. That
 statement brings a result of a folder that is allowed only at sin to a driver at fra, which is now refused, as [K6](bug-K6-rows-leave-allowed-sites.md) asks. No
 task runs for it.
+
+A copy accepts that refusal, if no row was read. It adds the same statement on a folder that is allowed only at fra, which must run, give plain Spark's count, and read nowhere else. It holds.
+On 00a83f6 it fails for both folders, with 30,000 and 25,000 rows read at forbidden sites. Each was run once.
