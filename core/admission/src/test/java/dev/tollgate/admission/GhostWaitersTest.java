@@ -7,6 +7,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -105,6 +106,55 @@ class GhostWaitersTest {
         ask(30, "read", new Request.Get("ghost"));
         cell.runUntil(31);
         assertThat(outcomeOf("read")).isEqualTo("no_capacity");
+    }
+
+    @Test
+    void aCallerThatRepeatsItsRenewalKeepsItsTurn() {
+        cell.submit(1, whole, 19);
+        ask(2, "first", new Request.Submit(whole.withId("renewed"), 1000));
+        cell.submit(3, whole.withId("later"), 1000);
+        for (int atS = 4; atS <= 22; atS++) {
+            ask(atS, "renewal" + atS, new Request.Renew("renewed"));
+        }
+        cell.runUntil(23);
+        assertThat(outcomeOf("renewal18")).isEqualTo("Pending");
+        assertThat(outcomeOf("renewal22")).isEqualTo("admit");
+    }
+
+    @Test
+    void aRenewalBringsBackAQueryThatWasPassedOver() {
+        cell.submit(1, whole, 14);
+        ask(2, "first", new Request.Submit(whole.withId("renewed"), 1000));
+        ask(30, "back", new Request.Renew("renewed"));
+        ask(31, "again", new Request.Renew("renewed"));
+        cell.runUntil(32);
+        assertThat(outcomeOf("again")).isEqualTo("admit");
+    }
+
+    /** The read stands for what {@code tollgate explain} sends. A fix gives that a request of its own. */
+    @Test
+    @KnownBug("NEW76")
+    void explainingAnAbandonedQueryDoesNotAdmitIt() {
+        cell.submit(1, whole, 14);
+        ask(2, "first", new Request.Submit(whole.withId("gone").withMaxWaitS(20).withLeaseS(60), 1000));
+        ask(40, "explain", new Request.Get("gone"));
+        cell.runUntil(42);
+        assertThat(outcomeOf("explain")).isNotEqualTo("admit");
+    }
+
+    @Test
+    @KnownBug("NEW77")
+    void aPollOfThreeRequestsKeepsItsTurnBetweenPolls() {
+        cell.submit(1, whole, 89);
+        ask(2, "first", new Request.Submit(whole.withId("slow").withLeaseS(60), 0));
+        cell.submit(3, whole.withId("later"), 1000);
+        for (int atS = 32; atS < 100; atS += 30) {
+            for (int request = 0; request < 3; request++) {
+                ask(atS + request * 0.1, "poll" + atS, new Request.Get("slow"));
+            }
+        }
+        cell.runUntil(95);
+        assertThat(outcomeOf("poll92")).isEqualTo("admit");
     }
 
     private void ask(double atS, String name, Request request) {

@@ -91,11 +91,17 @@ public final class QueryHandler implements Pipeline.Listener {
             join(attempt, attempt.query, READ_AWAITS_PLAN_MS, null, reply);
             return;
         }
+        askedInPassing(id);
+        act(new Entry.Read(id), id, reply);
+    }
+
+    /** A request that does not stay open for the decision still shows that a waiting query has a caller. */
+    private void askedInPassing(String id) {
+        Attempt attempt = undecided.get(id);
         if (attempt != null && attempt.callers.isEmpty()) {
             pipeline.asked(attempt);
             pipeline.left(attempt, false);
         }
-        act(new Entry.Read(id), id, reply);
     }
 
     public void act(Entry entry, String id, Consumer<Answer> reply) {
@@ -115,6 +121,7 @@ public final class QueryHandler implements Pipeline.Listener {
     }
 
     public void renew(String id, Consumer<Answer> reply) {
+        askedInPassing(id);
         ask(new Entry.Renew(id), id, reply, QueryHandler::renewed);
     }
 
