@@ -1,16 +1,17 @@
-# NEW113. Small queries of another cell still starved a large one
+# NEW113. Small queries of another cell still starve a large one
 
-Status: fixed
+Status: open
 
 Found by a tester that was a model, on real processes. These are two more cases of [AD6](bug-AD6-held-room-other-cell.md).
 
-**Cause.** A borrower that ran one long query at the site took all the site's queries to be like that, and so never asked the owner for a hold.
-And the owner held only what fell free in its own books. A borrower's small queries took each other's room within the loan, so none did.
+**Cause.** A borrower that runs one long query at the site takes all the site's queries to be like that, and so never asks the owner for a hold.
+And the owner holds only what falls free in its own books. A borrower's small queries take each other's room within the loan, so none does.
 
-**Fix.** A borrower leaves the hold to the owner whenever others use more of the resource than it does. The owner reports what its hold still lacks as in use, so borrowers do not take that again.
+**Tried, and undone.** Two changes together had each large query admitted after 8 or 9 s on real processes. Each caused a new wrong refusal.
 
-**Test.** `LineAcrossLeadersTest.alsoIfItsOwnCellRunsALongQueryThere`, and the test after it.
+- The owner reported what its hold still lacked as in use, so that borrowers did not take that again. That caused [NEW78](bug-NEW78-replacement-under-a-hold.md).
+- A borrower left the hold to the owner whenever others used more of the resource than it did. That caused [NEW79](bug-NEW79-hold-left-to-the-owner.md).
 
-**Run again.** With the tester's script on real processes, each large query was admitted after 8 or 9 s.
+**Not tried.** The owner could report what its hold lacks apart from what is in use, so that a replacement can ignore it. A borrower could leave the hold to the owner only when its own queries' ends are not enough.
 
-**Cost.** While room is held, a borrower's queries of higher value cannot pass the holder there. [NEW114](bug-NEW114-owner-guesses-borrowers-ends.md) remains.
+**Expected failures.** `LineAcrossLeadersTest.alsoIfItsOwnCellRunsALongQueryThere` and `andForTheOwnersQueryAmongAnotherCellsSmallOnes`.

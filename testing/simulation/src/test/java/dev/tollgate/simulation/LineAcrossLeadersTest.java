@@ -53,6 +53,7 @@ class LineAcrossLeadersTest {
     }
 
     @Test
+    @KnownBug("NEW113")
     void alsoIfItsOwnCellRunsALongQueryThere() {
         List<TraceLine> trace = amongSmallOnes(line(8.1, 3, "large@b", "large", 80, 1000, 40), "a");
         trace.add(0, line(0, 3600, "long@b", "x", 1, 1e6, 5));
@@ -61,6 +62,7 @@ class LineAcrossLeadersTest {
     }
 
     @Test
+    @KnownBug("NEW113")
     void andForTheOwnersQueryAmongAnotherCellsSmallOnes() {
         assertThat(admitted(amongSmallOnes(line(8.1, 3, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
                 .contains("large@a");
@@ -93,6 +95,28 @@ class LineAcrossLeadersTest {
                 line(40, 3, "late@a", "small", 100, 1000, 0));
 
         assertThat(admitted(trace, PLAIN)).containsExactly("long@a", id, "late@a");
+    }
+
+    @Test
+    void aBorrowerHoldsRoomAmongItsOwnQueriesBesideALongOneOfTheOwner() {
+        List<TraceLine> trace = amongSmallOnes(line(8.1, 3, "large@b", "large", 40, 1000, 40), "b");
+        trace.add(0, line(0, 3600, "long@a", "x", 55, 1e6, 5));
+
+        assertThat(admitted(trace, PLAIN)).contains("long@a", "large@b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a", "b"})
+    void aQueryIsReplacedAtItsOwnSizeWhileRoomIsHeld(String home) {
+        Query again = line(0, 5, "new@" + home, "x", 20, 100, 0).query().withReplaces("old@" + home);
+        List<TraceLine> trace = List.of(
+                overrunning(0, "most@" + home, 60),
+                overrunning(0.5, "old@" + home, 20),
+                overrunning(1, "rest@a", 20),
+                line(2, 5, "large@a", "x", 80, 100, 30),
+                new TraceLine(15, 5, again));
+
+        assertThat(admitted(trace, PLAIN)).contains("most@" + home, "old@" + home, "rest@a", "new@" + home);
     }
 
     @Test
@@ -142,6 +166,11 @@ class LineAcrossLeadersTest {
                 line(1, 22, "gap@a", "other", 10, 1e6, 0),
                 line(20, 60, "more@a", "hog", 10, 1e6, 5),
                 line(21, 60, "small@a", "small", 10, 1e6, 5));
+    }
+
+    /** It always seems about to end, so room is held for those that wait for it. */
+    private static TraceLine overrunning(double atS, String id, double cores) {
+        return new TraceLine(atS, 100, line(atS, 5, id, "x", cores, 100, 10).query());
     }
 
     private static TraceLine line(

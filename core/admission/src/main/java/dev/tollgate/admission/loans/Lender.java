@@ -126,8 +126,7 @@ final class Lender {
         boolean anyStanding = false;
         List<Integer> holding = new ArrayList<>(0);
         for (ResourceState resource : resources) {
-            long ownUse =
-                    resource.reserved() + resource.earmarked() + wanted(resource, loan) + awaitedFrom(loan, resource);
+            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
             promised[resource.line] = resource.capacity() - resource.spare();
             lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
             usedByOthers[resource.line] =
@@ -156,12 +155,6 @@ final class Lender {
             wanted -= Math.max(0, pool.lacking() - Math.max(0, pool.spare()));
         }
         return Math.max(0, Math.min(wanted, resource.spare()));
-    }
-
-    /** Room is held as it falls free here, which a loan's never would while the borrower's own line takes it. */
-    private static long awaitedFrom(LentLoan loan, ResourceState resource) {
-        long awaited = resource.toBeHeldAgainst(loan.peer.cell);
-        return awaited == 0 ? 0 : Math.min(awaited, loan.use(resource));
     }
 
     /** Borrowers that each hold a part of what they need would all give up. So the first in line is not told of the others' parts. */

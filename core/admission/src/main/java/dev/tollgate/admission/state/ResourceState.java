@@ -33,7 +33,6 @@ public final class ResourceState {
     private long earmarked;
     private long lacking;
     private long held;
-    private long toBeHeld;
     private long lastBookedAt = Timeline.LONG_AGO;
 
     // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
@@ -118,11 +117,6 @@ public final class ResourceState {
     /** If it is owned, the held room that the borrower cannot have. */
     public long heldAgainst(int borrower) {
         return ownerHolds && awaitedBy == borrower ? 0 : held;
-    }
-
-    /** If it is owned, what the borrower should leave unused as its queries end, since it would only take that again. */
-    public long toBeHeldAgainst(int borrower) {
-        return ownerHolds && awaitedBy == borrower ? 0 : toBeHeld;
     }
 
     public long lastBookedAt() {
@@ -241,10 +235,6 @@ public final class ResourceState {
     public void setHeld(long amount) {
         held = amount;
         touch();
-    }
-
-    public void setToBeHeld(long amount) {
-        toBeHeld = amount;
     }
 
     public void setAwaited(Message.@Nullable Awaited wish, int byCell) {

@@ -29,7 +29,7 @@ final class Holds {
         /** Of what it will take, the resources that it has lacked. */
         Claims needs = Claims.NONE;
 
-        /** Those on which their owners know better what runs. They are held here while they are held there. */
+        /** Those on which only their owners know what runs. They are held here while they are held there. */
         Claims leftToOwners = Claims.NONE;
 
         long start;
@@ -107,7 +107,6 @@ final class Holds {
                 byResource.remove(resource);
                 ResourceState state = states.get(resource);
                 state.setHeld(0);
-                state.setToBeHeld(0);
                 if (!state.owned) {
                     state.setAwaited(null, states.cell());
                 }
@@ -128,7 +127,6 @@ final class Holds {
         if (asksOwner(state)) {
             state.setAwaited(wishOf(hold.holder, state, Math.max(0, wanted - held)), states.cell());
         }
-        state.setToBeHeld(state.owned ? Math.max(0, wanted - held) : 0);
         if (held != state.held()) {
             state.setHeld(held);
         }
@@ -242,9 +240,8 @@ final class Holds {
         return running.forecast(state, isLeftToOwner(state) ? 0 : lacking, attempt);
     }
 
-    /** This cell's queries say little about the ends of others that hold more. */
     private boolean isLeftToOwner(ResourceState state) {
-        return asksOwner(state) && (running.nextRelease(state) == 0 || state.reserved() < state.usedByOthers());
+        return asksOwner(state) && running.nextRelease(state) == 0;
     }
 
     private boolean asksOwner(ResourceState state) {
