@@ -8,6 +8,7 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.OperatorOverride;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,31 @@ class RestoreTest {
 
             cell.admit("new", 1);
             cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    @KnownBug("NEW73")
+    void theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter() throws Exception {
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            cell.admit("kept", 1);
+            backUp(cell, 5);
+            List<Decision> later = cell.admit("later", 1);
+            cell.awaitAgreement();
+            Folders.delete(root.resolve("backup3"));
+            Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("backup3"));
+            cell.grow();
+
+            restoreAll(cell, 5, 0);
+
+            long deadline = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+            TestCell.awaitTrue(() -> cell.get(0).obstacle() == null || System.nanoTime() - deadline > 0);
+            assertThat(cell.get(0).obstacle())
+                    .as("what a voter still waits for")
+                    .isNull();
+            cell.awaitAgreement();
+            cell.assertKeeps(later);
         }
     }
 
@@ -114,7 +140,7 @@ class RestoreTest {
 
     private void backUp(TestCell cell, int copies) throws IOException {
         cell.awaitAgreement();
-        // The log moves on meanwhile, and the longest must go to a replica that it makes a voter.
+        // The log moves on meanwhile, and the longest must go to a replica that it makes a voter (NEW73).
         for (int copy = copies - 1; copy >= 0; copy--) {
             Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("backup" + copy));
         }
