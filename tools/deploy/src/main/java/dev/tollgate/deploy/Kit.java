@@ -102,8 +102,10 @@ public final class Kit {
         Kit kit = new Kit(root);
         HostDigests announced = kit.announced(before == null);
         List<Seat> old = before == null ? List.of() : before.seats();
+        if (before != null) {
+            kit.revokeVanished(before, deployment);
+        }
         kit.removeAllBut(deployment);
-        kit.revokeVanished(without(old, without(old, deployment.seats())));
         kit.writeAll(deployment, before == null);
         List<Seat> toStop = new ArrayList<>(without(old, deployment.seats()));
         List<Seat> toStart = new ArrayList<>(without(deployment.seats(), old));
@@ -283,14 +285,30 @@ public final class Kit {
     }
 
     /** For a node whose certificate was deleted along with its key, only the name and the date are left to go by. */
-    private void revokeVanished(List<Seat> kept) throws IOException {
-        for (Seat seat : kept) {
-            if (Stream.of(".key", ".pem")
-                    .allMatch(kind -> Files.notExists(folderOf(seat).resolve(seat.name() + kind)))) {
-                Path list = root.resolve(Revocations.FILE);
-                putJson(list, Revocations.read(list).withAllOf(seat.name(), Authority.validFrom(Instant.now())));
+    private void revokeVanished(Deployment before, Deployment after) throws IOException {
+        for (Seat seat : before.seats()) {
+            if (hasVanished(seat.name(), folderOf(seat))) {
+                revokeAllOf(seat.name());
+                // That covers what an interrupted run has issued for the node's new host, so it is issued again.
+                for (Seat successor : after.seats()) {
+                    if (successor.name().equals(seat.name())) {
+                        Files.deleteIfExists(folderOf(successor).resolve(seat.name() + ".pem"));
+                    }
+                }
             }
         }
+        if ((before.workers() > 0 || after.workers() > 0) && hasVanished(DRIVER, root)) {
+            revokeAllOf(DRIVER);
+        }
+    }
+
+    private static boolean hasVanished(String name, Path folder) {
+        return Stream.of(".key", ".pem").allMatch(kind -> Files.notExists(folder.resolve(name + kind)));
+    }
+
+    private void revokeAllOf(String name) throws IOException {
+        Path list = root.resolve(Revocations.FILE);
+        putJson(list, Revocations.read(list).withAllOf(name, Authority.validFrom(Instant.now())));
     }
 
     private static boolean isDraft(Path file) {

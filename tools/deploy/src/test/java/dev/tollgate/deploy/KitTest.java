@@ -397,6 +397,70 @@ class KitTest {
     }
 
     @Test
+    void soIsTheDriversThatWasDeletedWithItsKey() throws Exception {
+        Topology topology = new Topology(List.of(new Site("a", "r", 1, 8)), List.of());
+        Hosts hosts = new Hosts(Map.of("a", sites.get("a")), Map.of(), false);
+        Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, 1, null, null, null);
+        Seat seat = Kit.write(out, order).toStart().get(0);
+        Kit.write(out, order);
+        assertThat(out.resolve(Revocations.FILE)).doesNotExist();
+        issueLost("driver", "driver");
+        Files.delete(out.resolve("driver.key"));
+        Files.delete(out.resolve("driver.pem"));
+
+        Kit.write(out, order);
+
+        assertOnlyLostIsRevoked(seat, "../driver");
+    }
+
+    @Test
+    void soAreThoseOfAReplacedHostWhoseFolderWasDeleted() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        issueLost("c-agent-1", "2001:db8::1");
+        Folders.delete(out.resolve("hosts/2001:db8::1"));
+        sites.put("c", List.of("192.0.2.9"));
+
+        write("a", "b", "c");
+
+        assertOnlyLostIsRevoked(seat, "192.0.2.9/c-agent-1");
+    }
+
+    @Test
+    void theNewHostsCertificateFromAnInterruptedRunIsNotLeftRevoked() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        sites.put("c", List.of("192.0.2.9"));
+        announce = changes -> {
+            throw new IllegalStateException("interrupted");
+        };
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessage("interrupted");
+        announce = changes -> {};
+        Files.write(
+                out.resolve("hosts/192.0.2.9/c-agent-1.pem"), Files.readAllBytes(issueLost("c-agent-1", "192.0.2.9")));
+
+        write("a", "b", "c");
+
+        try (Tls tls = new Tls(config(seat).security())) {
+            tls.trustManager().checkClientTrusted(chain("192.0.2.9/c-agent-1"), "EC");
+        }
+    }
+
+    private Path issueLost(String name, String host) throws Exception {
+        Authority authority = Authority.read(out.resolve("authority.pem"), out.resolve("authority.key"));
+        Instant earlier = Instant.now().minus(Duration.ofMinutes(1));
+        return Files.writeString(
+                out.resolve("lost.pem"),
+                authority.issue(name, List.of(host), earlier).certificate());
+    }
+
+    private void assertOnlyLostIsRevoked(Seat judge, String successor) throws Exception {
+        try (Tls tls = new Tls(config(judge).security())) {
+            tls.trustManager().checkClientTrusted(chain(successor), "EC");
+            assertThatThrownBy(() -> tls.trustManager().checkClientTrusted(chain("../lost"), "EC"))
+                    .hasMessageContaining("revoked");
+        }
+    }
+
+    @Test
     void aListOfRevocationsNeedsOnlyItsHashes() throws Exception {
         Path list = Files.writeString(Files.createDirectories(out).resolve("revoked.json"), "{\"sha256\": []}");
         assertThat(Revocations.read(list).validFromBefore()).isEmpty();
