@@ -140,7 +140,7 @@ class RestoreTest {
 
     private void backUp(TestCell cell, int copies) throws IOException {
         cell.awaitAgreement();
-        // The log moves on meanwhile, and the longest must go to a replica that it makes a voter (NEW73).
+        // The log moves on meanwhile, and the longest must go to a replica that it makes a voter.
         for (int copy = copies - 1; copy >= 0; copy--) {
             Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("backup" + copy));
         }
