@@ -31,4 +31,4 @@ The same again, after the fixes to the seal, the witnesses, shrinks and waiting:
 The median is 16% lower, and the p99 wait a quarter longer.
 
 Of the 15 replays of Tollgate's prices in docs/prices.md, one refused more than the last release's page gave: `facebook` with waits, 2.25% of the value against 2.17%.
-After the later fixes to the waiting line, which hold room for other cells' large queries, the traces without waits were unchanged. With waits, `facebook` refused 2.41%, `lcg` 4.35% where it had refused 4.30%, and `ctc` 1.35% where it had refused 1.30%.
+After the later fixes to the waiting line, which hold room for other cells' large queries, the traces without waits were unchanged. With waits, `facebook` refused 2.36%, `lcg` 4.34% where it had refused 4.30%, and `ctc` 1.39% where it had refused 1.30%.
