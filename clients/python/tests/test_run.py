@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
@@ -126,6 +127,21 @@ def test_the_command_is_started_as_it_would_be_without_run(run: Run) -> None:
     bare = subprocess.check_output([job], env=env, stdin=subprocess.DEVNULL, preexec_fn=as_a_job)
     under = run.output(str(job), env=env)
     assert sorted(line for line in under.splitlines() if b"TOLLGATE_" not in line) == sorted(bare.splitlines())
+
+
+@pytest.mark.parametrize(
+    "variable",
+    [{"BASH_ENV": "./profile"}, {"SHELLOPTS": "onecmd"}, {"SHELLOPTS": "noexec"}, {"BASH_FUNC_exec%%": "() { :; }"}],
+)
+def test_what_bash_reads_at_its_start_does_not_reach_the_command(run: Run, variable: dict[str, str]) -> None:
+    (run.folder / "profile").write_text("echo from the profile; cd /; umask 777")
+    command = [
+        sys.executable,
+        "-c",
+        f"import os; print(os.getcwd(), os.umask(0), os.environ[{next(iter(variable))!r}])",
+    ]
+    env = {**os.environ, **variable}
+    assert run.output(*command, env=env) == subprocess.check_output(command, env=env, cwd=run.folder)
 
 
 def test_javas_own_log_stays_out_of_the_commands_output(run: Run) -> None:
