@@ -72,6 +72,7 @@ class ResidencyTest {
             Call                | CALL ice.system.flush_metadata_cache()               |                          | iad
             Call                | CALL pg.system.execute('DELETE FROM p')              |                          | iad
             RenameSchema        | ALTER SCHEMA ice.us RENAME TO mixed                  |                          | outside its allowed_sites
+            RenameView          | ALTER VIEW scratch.v RENAME TO w                     | hive.scratch.v hive.scratch.w | does not say where hive.sales.w
             RenameView          | ALTER VIEW scratch.v RENAME TO scratch.w             | hive.scratch.v hive.scratch.w | outside its allowed_sites
             Query               | TABLE us."a.information_schema.b"                    | hive.us.a.information_schema.b | iad
             Query               | WITH u AS (SELECT * FROM (u)) TABLE u                |                          | iad
