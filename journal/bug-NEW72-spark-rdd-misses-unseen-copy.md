@@ -1,18 +1,26 @@
-# NEW72. An RDD of files takes an unseen copy for an empty folder
+# NEW72. An RDD of files took an unseen copy for an empty folder
 
-Status: open
+Status: fixed
 
 A lead of a tester that was a model, since repeated on real processes.
 
-A folder is kept at fra and sin, and fra's copy is out of the driver's sight. `textFile` of it counts 0, where SQL is refused.
+A folder is kept at fra and sin, and fra's copy is out of the driver's sight. `textFile` of it counted 0, where SQL is refused.
 
-**Causes.** `RddFiles` checked only that the driver's site keeps the folder. And Spark answers a job of no partitions by itself, so `JobGate` never sees it.
+**Causes.** `RddFiles` checked only that the driver's site keeps the folder. And Spark answers for an RDD of no partitions by itself, so `JobGate` never sees it.
 
-**Fixed in part.** `RddFiles` now refuses a job whose RDD has no file of such a folder, if the driver sees nothing there or a new listing finds files.
-That covers a pattern that also matches other files. `RddFilesTest` failed without it. This part was not run on real processes.
+**Fix.** `RddListings` checks as Hadoop begins to list an RDD's files, through a path filter that then calls the application's own. Spark keeps no failed listing, so the same RDD works once the folder is back.
+`RddFiles` checks each job as well, for an RDD that was listed before the session started.
 
-**What is left.** An RDD with no partitions at all still gives an empty result. The first guess was that the check above would do: its unit test passed, and the real run still counted 0.
+**Wrong guess.** That the check of each job would do. Its unit test passed, and the real run still counted 0.
 
-**Not tried, for lack of time.** A check while Hadoop lists the files, through `mapreduce.input.pathFilter.class`. It must keep an application's own filter, and Spark SQL reads that setting too.
+**Set aside,** by reading. A filter in the application's Hadoop settings is lost when the application sets its own, or gives an RDD other settings.
+A subclass of Spark's scheduler would see an empty `count`, but not `take` or `isEmpty`, which submit nothing.
 
-**Test.** `JobGateTest.anRddOfNothingButAnUnseenCopyIsRefused`, an expected failure.
+**Test.** `JobGateTest`. Its expected failure is now an ordinary test.
+
+**Rerun,** on real Spark with a disk for each site: `textFile`, `wholeTextFiles`, `binaryFiles` and `newAPIHadoopFile` are refused, for `count` and `isEmpty`, and with a filter of the application's.
+All four count 0 for a truly empty folder, and the right rows with and without that filter. SQL still obeys the filter.
+
+**Cost.** Two more of Spark's private fields are replaced. A `JobConf` that an application gives to `hadoopRDD` afterwards names the extension's filter.
+
+**Not covered.** An RDD of no files that was made before the first `SparkSession`, an `InputFormat` that lists without Hadoop's filter and finds nothing, and a folder that vanishes between the check and the listing that follows it.

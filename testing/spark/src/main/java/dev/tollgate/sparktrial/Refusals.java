@@ -59,6 +59,7 @@ record Refusals(Trial trial, Analyst analyst) {
         refused("SELECT count(*) FROM parquet.`" + parcels + "/origin=*`", "sees nothing in");
         Files.delete(added);
         refused(Cells.TEXT_FILE.of(parcels + "/origin=*"), "is kept at [sin]");
+        refused(Cells.TEXT_FILE.of(shard.toString()), "is kept at [sin]");
         analyst.rows("CREATE TEMPORARY VIEW early (id BIGINT) USING parquet OPTIONS (path '" + parcels + "')");
         Files.delete(shard);
         Files.move(elsewhere, shard);

@@ -1,6 +1,7 @@
 package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.executors.HeldTaskSet;
+import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.settings.Settings;
 import java.util.Properties;
 import org.apache.spark.SparkContext;
@@ -33,8 +34,13 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
         DAGScheduler scheduler = context.dagScheduler();
         if (!(scheduler.eventProcessLoop() instanceof JobGate)) {
             HeldTaskSet.addTo(context);
+            RddListings.addTo(context);
             scheduler.setEventProcessLoop(new JobGate(scheduler, settings));
         }
+    }
+
+    Folders folders() {
+        return rddFiles.settings().folders();
     }
 
     @Override

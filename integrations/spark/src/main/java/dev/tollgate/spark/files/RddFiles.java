@@ -66,9 +66,7 @@ record RddFiles(Settings settings) {
     /** Its partitions have only the files that the driver saw when they were first asked for. */
     private void checkListing(RDD<?> rdd, Configuration conf) {
         Folders folders = settings.folders();
-        List<Path> patterns = Stream.of(FileInputFormat.getInputPaths(new JobConf(conf)))
-                .map(path -> Plans.qualified(path, conf))
-                .toList();
+        List<Path> patterns = patterns(conf);
         patterns.forEach(folders::checkMatchesKeptAtHome);
         Set<Folder> listed = foldersOf(rdd.partitions());
         List<Folder> unlisted = patterns.stream()
@@ -88,6 +86,13 @@ record RddFiles(Settings settings) {
                         + ", so the result would lack their rows. Make the RDD again.");
             }
         }
+    }
+
+    /** The paths that an RDD was given. */
+    static List<Path> patterns(Configuration conf) {
+        return Stream.of(FileInputFormat.getInputPaths(new JobConf(conf)))
+                .map(path -> Plans.qualified(path, conf))
+                .toList();
     }
 
     private Set<Folder> foldersOf(Partition[] partitions) {
