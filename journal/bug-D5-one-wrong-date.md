@@ -18,7 +18,7 @@ Found by a tester that was a model, on real processes.
 
 **Cost.** An idle cell logs one empty record every 10 s. After an outage of over 20 s, the first answer waits for most sites' echoes, or 0.5 s. If only one site of several answers then, events are dated early by the length of the outage until a second does.
 
-A date that creeps across elections is open, as [NEW119](bug-NEW119-date-creeps-across-elections.md).
+A date could still creep across elections: [NEW119](bug-NEW119-date-creeps-across-elections.md).
 
 **What no vote can settle.** An estate of one site whose leader and agent share a wrong date looks like one that has been switched off for that long. It has no links, and so no bills. A node whose own date is wrong takes "now" from it when it is asked for a report, which changes nothing that is stored.
 

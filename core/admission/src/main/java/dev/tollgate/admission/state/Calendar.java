@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The date that goes on this leader's batches, by which bills and reports fall into days. It is the last one in the log,
  * carried on with the monotonic clock, until most of the sites that answer say otherwise, and at least two. Each site has
- * one vote, and this machine none of its own, since it may run one of their agents. Its date is used while it agrees.
+ * one vote, and this machine none of its own, since it may run one of their agents. Its date is used while it agrees with
+ * the sites. To agree with the log is not enough: it may have put that date there, and could gain again at each election.
  */
 public final class Calendar {
     /** Any two cells then agree within the minute that budgets assume. */
@@ -28,6 +29,12 @@ public final class Calendar {
     /** A longer gap between two readings is a pause, or a jump of the monotonic clock. Only the sites can tell which. */
     private static final long LONGEST_GAP_MS = 5000;
 
+    /** Until the next votes, a jump of the monotonic clock that passed for a pause has moved the earlier votes too. */
+    private static final long MOST_OWN_ERROR_MS = MOST_ERROR_MS - LONGEST_GAP_MS;
+
+    /** How far this machine may move the log's date before the sites have voted. An election or a pause takes longer. */
+    private static final long MOST_UNVOTED_MS = 250;
+
     /** How far a site's date is ahead of the monotonic clock. The last release tells none, and so votes with this machine. */
     private record Vote(@Nullable Long offsetMs, long heardAt) {}
 
@@ -39,12 +46,18 @@ public final class Calendar {
     private long offsetMs;
 
     private long errorMs;
+
+    /** The bounds within which the machine's own offset is used. */
+    private long leastOwnMs;
+
+    private long mostOwnMs;
     private long latestMs;
     private long readAtMs;
     private long patientUntil;
     private boolean counted;
     private boolean backed;
     private boolean known;
+    private boolean unheardSinceElection = true;
 
     /** {@code sites} counts those that are not retired. */
     Calendar(long loggedMs, Timeline time, IntSupplier sites) {
@@ -56,6 +69,7 @@ public final class Calendar {
 
     public void heard(int site, @Nullable Long dateMs) {
         Long offset = dateMs == null ? null : Long.valueOf(dateMs - monotonicMs());
+        unheardSinceElection = false;
         Vote last = bySite.put(site, new Vote(offset, time.now()));
         counted &= last != null && (offset == null || (last.offsetMs != null && agree(offset, last.offsetMs)));
     }
@@ -63,23 +77,18 @@ public final class Calendar {
     /** Takes the machine's date. */
     public void read(long wallMs) {
         if (monotonicMs() - readAtMs > LONGEST_GAP_MS) {
+            unheardSinceElection = false;
             startFromLatest();
         }
         readAtMs = monotonicMs();
         long ownMs = wallMs - readAtMs;
-        if (!known && agree(ownMs, offsetMs)) {
-            known = true;
-            offsetMs = ownMs;
-        }
+        known |= agree(ownMs, offsetMs);
         if (!counted || !known) {
             count(ownMs);
         }
         if (known) {
             errorMs = agree(ownMs, offsetMs) || !backed ? 0 : ownMs - offsetMs;
-            // Until the next votes, a jump of the monotonic clock that passed for a pause has moved the agreed date
-            // too.
-            boolean sound = Math.abs(ownMs - offsetMs) <= MOST_ERROR_MS - LONGEST_GAP_MS;
-            long dateMs = sound ? wallMs : readAtMs + offsetMs;
+            long dateMs = leastOwnMs <= ownMs && ownMs <= mostOwnMs ? wallMs : readAtMs + offsetMs;
             // A cell that has told the others that a day is over must not bill that day again.
             latestMs = latestMs - dateMs <= 2 * MOST_ERROR_MS ? Math.max(latestMs, dateMs) : dateMs;
         }
@@ -113,6 +122,8 @@ public final class Calendar {
     private void startFromLatest() {
         readAtMs = monotonicMs();
         offsetMs = latestMs - readAtMs;
+        leastOwnMs = offsetMs;
+        mostOwnMs = offsetMs + MOST_UNVOTED_MS;
         patientUntil = time.now() + PATIENCE;
         known = false;
         backed = false;
@@ -129,26 +140,33 @@ public final class Calendar {
             votes.add(ownMs);
         }
         backed = votes.size() >= 2;
-        long chosenMs = backed ? chosenBy(votes) : offsetMs;
-        known |= time.now() >= patientUntil
-                || (backed
-                        && (votes.size() >= all
-                                || 2
-                                                * votes.stream()
-                                                        .filter(vote -> agree(vote, chosenMs))
-                                                        .count()
-                                        > all));
-        offsetMs = known ? chosenMs : offsetMs;
+        if (!backed) {
+            known |= time.now() >= patientUntil;
+            if (unheardSinceElection && time.now() >= patientUntil) {
+                // Nothing is admitted while no site answers, and an idle log's date is up to a period old.
+                mostOwnMs = offsetMs + LOGGING_PERIOD_MS + LONGEST_GAP_MS;
+            }
+            return;
+        }
+        Collections.sort(votes);
+        long earlier = votes.get((votes.size() - 1) / 2);
+        long later = votes.get(votes.size() / 2);
+        long chosenMs = chosenOf(earlier, later);
+        long backers = votes.stream().filter(vote -> agree(vote, chosenMs)).count();
+        known |= time.now() >= patientUntil || votes.size() >= all || 2 * backers > all;
+        if (known) {
+            offsetMs = chosenMs;
+            // Either middle vote may be the right one, unless it is far from the chosen date.
+            leastOwnMs = (agree(later, chosenMs) ? later : chosenMs) - MOST_OWN_ERROR_MS;
+            mostOwnMs = (agree(earlier, chosenMs) ? earlier : chosenMs) + MOST_OWN_ERROR_MS;
+        }
     }
 
     /**
      * The median. In a tie the log decides, whose date is right or else old. So a date before it is wrong, and of two after
      * it the earlier is taken, which gives out no budget early.
      */
-    private long chosenBy(List<Long> votes) {
-        Collections.sort(votes);
-        long earlier = votes.get((votes.size() - 1) / 2);
-        long later = votes.get(votes.size() / 2);
+    private long chosenOf(long earlier, long later) {
         if (earlier >= offsetMs) {
             return earlier;
         }

@@ -2,7 +2,6 @@ package dev.tollgate.admission.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,7 +96,6 @@ class CalendarTest {
 
     /** One machine of two gains 20 s before each of its elections. */
     @Test
-    @KnownBug("NEW119")
     void norCanItCreepAwayFromOneElectionToTheNext() {
         long loggedMs = TODAY_MS;
         for (long aheadMs = 20_000; aheadMs <= 100_000; aheadMs += 20_000) {
@@ -109,6 +107,29 @@ class CalendarTest {
             loggedMs = calendar.dateMs();
         }
         assertThat(loggedMs - dateMs(0)).isLessThanOrEqualTo(30_000);
+    }
+
+    /** In the second row, only the wrong machine's own site answers. */
+    @ParameterizedTest
+    @CsvSource({"2, 2, 20000", "3, 1, 20000", "2, 2, 3000", "2, 2, -20000", "2, 2, -3000"})
+    void norThroughElectionsThatTakeTime(int sites, int answering, long stepMs) {
+        long loggedMs = TODAY_MS;
+        for (int election = 1; election <= 20; election++) {
+            time.moveTo(time.now() + Timeline.SECOND / 2);
+            Calendar calendar = new Calendar(loggedMs, time, () -> sites);
+            for (int second = 0; second < 30; second++) {
+                long ownMs = dateMs(0) + election * stepMs;
+                calendar.read(ownMs);
+                for (int site = 0; site < answering; site++) {
+                    calendar.heard(site, site == 0 ? ownMs : dateMs(0));
+                }
+                calendar.review();
+                calendar.read(ownMs);
+                loggedMs = calendar.dateMs();
+                assertThat(loggedMs - dateMs(0)).as("in term %d", election).isBetween(-30_000L, 30_000L);
+                time.moveTo(time.now() + (second < 29 ? Timeline.SECOND : 0));
+            }
+        }
     }
 
     private void pass(Calendar calendar, int seconds, int own) {
