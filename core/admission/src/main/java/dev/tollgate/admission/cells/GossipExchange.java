@@ -9,6 +9,7 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Footprint;
 
 /** A leader's gossip with the other cells, which carries loans, prices, the topology and fences. */
 public final class GossipExchange {
@@ -19,6 +20,9 @@ public final class GossipExchange {
     private static final long PACE_PER_RESOURCE = 2;
 
     private static final int USUAL_RESOURCES = 1000;
+
+    /** Copies of the configuration are spaced to a megabyte a second, since a large one holds up all that follows it. */
+    private static final long PACE_PER_NAME_BYTE = 1;
 
     private final LeaderContext context;
     private final ResourceStates states;
@@ -105,8 +109,11 @@ public final class GossipExchange {
         if (rollbacks.wentBack()) {
             return;
         }
-        Message.Gossip heard = peer.current();
-        boolean behind = heard != null && heard.charterVersion() < states.version();
+        ClusterConfig offer =
+                peer.needsConfig(states.version(), time.now()) ? states.estate().charter() : null;
+        if (offer != null) {
+            peer.offeredConfig(offer.version(), time.now() + PACE_PER_NAME_BYTE * Footprint.of(offer.resources()));
+        }
         context.outbox()
                 .sendToCell(
                         peer.cell,
@@ -115,7 +122,7 @@ public final class GossipExchange {
                                 context.epoch(),
                                 time.stamp(),
                                 states.version(),
-                                behind ? states.estate().charter() : null,
+                                offer,
                                 peers.fencedCells(),
                                 loans.offerTo(peer.cell),
                                 loans.demandOn(peer.cell),

@@ -12,6 +12,8 @@ public final class Peer {
     private boolean silent;
     private long sentAt = Timeline.LONG_AGO;
     private boolean urgent;
+    private long offeredVersion;
+    private long offerAgainAt = Timeline.LONG_AGO;
 
     Peer(int cell, long now) {
         this.cell = cell;
@@ -45,6 +47,9 @@ public final class Peer {
     }
 
     public void heard(Message.Gossip gossip, long now) {
+        if (latest != null && gossip.epoch() > latest.epoch()) {
+            offerAgainAt = Timeline.LONG_AGO;
+        }
         latest = gossip;
         heardAt = now;
         silent = false;
@@ -61,6 +66,17 @@ public final class Peer {
 
     public long nextSendAt(long leastGap) {
         return urgent ? sentAt + leastGap : Timeline.NEVER;
+    }
+
+    /** Whether its leader lacks that version of the configuration, and no copy is likely to be on its way. */
+    public boolean needsConfig(long version, long now) {
+        Message.Gossip heard = current();
+        return heard != null && heard.charterVersion() < version && (version > offeredVersion || now >= offerAgainAt);
+    }
+
+    public void offeredConfig(long version, long arrivesBy) {
+        offeredVersion = version;
+        offerAgainAt = arrivesBy;
     }
 
     public void sent(long now) {
