@@ -3,6 +3,7 @@ package dev.tollgate.testbed.faults;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.Cell;
+import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.testbed.faults.Saboteur.Fault;
 import java.io.IOException;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.List;
 /** A script in which leaders change while their followers have entries that are received, and not yet synced. */
 final class SlowDisks {
     private static final int ROUNDS = 3;
+    private static final int LOSSES = 2;
 
     private SlowDisks() {}
 
@@ -23,6 +25,9 @@ final class SlowDisks {
             stage.endure(stage.saboteur.kill(List.of(stage.leader(cell))), 3);
             stage.endure(stage.saboteur.cutLinks(stage.links(stage.leader(cell).site(), true)), 4);
             leaveOneWitness(stage, stage.leaderFirst(cell));
+        }
+        for (int round = 0; round < LOSSES; round++) {
+            loseWhatIsUnsynced(stage, cell, replicas);
         }
         // A replica that no longer stores anything shows only once the cell needs it.
         for (Node replica : replicas) {
@@ -52,6 +57,20 @@ final class SlowDisks {
         Fault death = stage.saboteur.kill(List.of(leaderFirst.get(0)));
         behind.repair();
         stage.endure(death, 6);
+    }
+
+    /** Only what the slowest follower has written is left: it dies with the fast leader, whose disk is lost. */
+    private static void loseWhatIsUnsynced(Stage stage, Cell cell, List<Node> replicas)
+            throws IOException, InterruptedException {
+        Node fast = replicas.get(0);
+        Poll.await(Stage.EVENTUALLY, () -> stage.leader(cell).name().equals(fast.name()));
+        Fault behind = stage.saboteur.cutOff(List.of(replicas.get(2).site()));
+        stage.pass(4);
+        Fault deaths = stage.saboteur.kill(replicas.subList(0, 2));
+        stage.disks.damage(fast, Disks.Damage.EMPTY);
+        stage.verdict.note("the disk of " + fast.name() + " is emptied");
+        behind.repair();
+        stage.endure(deaths, 0);
     }
 
     private static boolean decides(Stage stage, Cell cell) throws IOException, InterruptedException {
