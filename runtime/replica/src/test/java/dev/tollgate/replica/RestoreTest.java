@@ -8,7 +8,6 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.OperatorOverride;
 import dev.tollgate.replica.store.Position;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +59,6 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug("NEW73")
     void theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter() throws Exception {
         try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).foundedWith(3)) {
             cell.start(0, 1, 2);
@@ -79,6 +77,27 @@ class RestoreTest {
             assertThat(cell.get(0).obstacle())
                     .as("what a voter still waits for")
                     .isNull();
+            cell.awaitAgreement();
+            cell.assertKeeps(later);
+        }
+    }
+
+    /** Its log makes it a voter, but theirs do not, and it no longer reaches back to theirs. */
+    @Test
+    void orOnOneThatTheOthersLogsDoNot() throws Exception {
+        try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            cell.admit("kept", 1);
+            backUp(cell, 5);
+            cell.admitUntilPurged(0, cell.get(0).committed().index());
+            cell.grow();
+            List<Decision> later = cell.admit("later", 1);
+            cell.awaitAgreement();
+            Folders.delete(root.resolve("backup4"));
+            Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("backup4"));
+
+            restoreAll(cell, 5, 4);
+
             cell.awaitAgreement();
             cell.assertKeeps(later);
         }
@@ -140,8 +159,7 @@ class RestoreTest {
 
     private void backUp(TestCell cell, int copies) throws IOException {
         cell.awaitAgreement();
-        // The log moves on meanwhile, and the longest must go to a replica that it makes a voter.
-        for (int copy = copies - 1; copy >= 0; copy--) {
+        for (int copy = 0; copy < copies; copy++) {
             Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("backup" + copy));
         }
     }

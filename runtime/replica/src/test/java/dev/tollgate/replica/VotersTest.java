@@ -98,6 +98,31 @@ class VotersTest {
         }
     }
 
+    /** The newcomer has an entry that no other founder has, when the cell loses power and the leader its disk. */
+    @Test
+    void theFoundersGoOnThoughANewcomerHasTheLongestLog() throws IOException {
+        try (TestCell cell = foundedByThree()) {
+            int leader = cell.leader();
+            cell.admit("early-entry", 1);
+            cell.proxy(leader, 3).ban("early-entry");
+            cell.grow();
+            TestCell.awaitTrue(cell.proxy(leader, 3)::hasEnforcedBan);
+
+            List.of((leader + 1) % 3, (leader + 2) % 3).forEach(founder -> cell.setCut(founder, true));
+            cell.get(leader).request(new Request.Submit(Samples.query("late-entry"), 10_000), answer -> {});
+            cell.proxy(leader, 3).ban(null);
+            TestCell.awaitTrue(() -> !leads(cell, leader));
+            cell.stopAll();
+            cell.empty(leader);
+            cell.cutOff(List.of());
+            cell.startAll();
+
+            cell.admit("after", 1);
+            cell.awaitAgreement();
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
     private static boolean leads(TestCell cell, int replica) {
         return Objects.equals(cell.get(replica).leader(), "r" + replica);
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -27,6 +28,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis and all that works beside it, on one opening of the folder. */
@@ -37,7 +39,7 @@ final class Engine implements Closeable {
     private static final long SEAL_RENEWAL_MS = 1000;
 
     /** Each has a thread, since a hung disk holds up some. */
-    private static final int CHORES = 6;
+    private static final int CHORES = 7;
 
     /** What stays the same from one opening to the next. */
     record Setting(
@@ -65,6 +67,7 @@ final class Engine implements Closeable {
     private final ScheduledExecutorService watcher =
             Executors.newScheduledThreadPool(CHORES, Threads.named("raft-watcher"));
     private final LogKeeper logKeeper;
+    private final StandIn standIn;
     private final RaftServer server;
     private @Nullable Path setAside;
     private volatile boolean closed;
@@ -87,18 +90,18 @@ final class Engine implements Closeable {
         }
         machine = new LedgerMachine(data, setting.founding, tuning, checkpoints, log, listener);
         participant = new Participant(log, members, data, seal, checked, machine::terms, tuning, listener);
-        Refill refill = new Refill(
-                data,
-                checkpoints,
-                () -> participant.members().others(),
-                name -> RatisSettings.dial(addresses.target(name), tls));
+        Function<String, ManagedChannel> dial = name -> RatisSettings.dial(addresses.target(name), tls);
+        Refill refill =
+                new Refill(data, checkpoints, () -> participant.members().others(), dial);
         Scrub scrub = new Scrub(data, checkpoints, SCRUB_PAUSE_MS);
         keeper = new CheckpointKeeper(refill, scrub, machine, log, listener::failed);
         logKeeper = new LogKeeper(scrub, machine, log);
+        standIn = new StandIn(participant, keeper, dial);
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (services, types) -> services.addService(new CheckpointService(data, checkpoints))
+                        .addService(new LogService(log, participant.incarnation))
                         .addTransportFilter(participant.connectionWatch()));
         RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
         server = RaftServer.newBuilder()
@@ -119,6 +122,7 @@ final class Engine implements Closeable {
         CheckQuorum checkQuorum = new CheckQuorum(log);
         watcher.execute(() -> repeat(() -> maintain(onStranger)));
         watcher.execute(() -> repeat(participant::watchLeader));
+        watcher.execute(() -> repeat(standIn::step));
         watcher.execute(() -> repeat(checkQuorum::step));
         watcher.execute(() -> repeat(() -> participant.watchFitness(isDamaged())));
         watcher.execute(() -> repeat(this::tendFiles));

@@ -11,11 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.ratis.thirdparty.io.grpc.BindableService;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
-import org.apache.ratis.util.function.CheckedFunction;
 
 /** Lets the cell's other replicas read this one's checkpoints. It keeps nothing between calls but a pin. */
 public final class CheckpointService implements BindableService {
@@ -32,8 +28,8 @@ public final class CheckpointService implements BindableService {
     @Override
     public ServerServiceDefinition bindService() {
         return ServerServiceDefinition.builder(Protocol.SERVICE)
-                .addMethod(Protocol.LIST, answering(this::list))
-                .addMethod(Protocol.READ, answering(this::read))
+                .addMethod(Protocol.LIST, Protocol.answering(this::list))
+                .addMethod(Protocol.READ, Protocol.answering(this::read))
                 .build();
     }
 
@@ -54,18 +50,5 @@ public final class CheckpointService implements BindableService {
             in.skipNBytes(request.offset());
             return new Piece(in.readNBytes(Protocol.PIECE_BYTES));
         }
-    }
-
-    private static <Q, A> ServerCallHandler<Q, A> answering(CheckedFunction<Q, A, IOException> method) {
-        return ServerCalls.asyncUnaryCall((request, reply) -> {
-            try {
-                reply.onNext(method.apply(request));
-                reply.onCompleted();
-            } catch (IOException fault) {
-                reply.onError(Status.FAILED_PRECONDITION
-                        .withDescription(fault.toString())
-                        .asException());
-            }
-        });
     }
 }

@@ -8,9 +8,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.util.function.CheckedFunction;
 
 /** The two calls by which a replica reads another's checkpoint. They share Raft's port, and so its security. */
-final class Protocol {
+public final class Protocol {
     static final String SERVICE = "tollgate.Checkpoints";
     static final int PIECE_BYTES = 1 << 18;
 
@@ -31,10 +35,27 @@ final class Protocol {
     private Protocol() {}
 
     private static <Q, A> MethodDescriptor<Q, A> call(String name, Class<Q> request, Class<A> answer) {
+        return call(SERVICE, name, request, answer);
+    }
+
+    public static <Q, A> MethodDescriptor<Q, A> call(String service, String name, Class<Q> request, Class<A> answer) {
         return MethodDescriptor.newBuilder(new Smile<>(request), new Smile<>(answer))
                 .setType(MethodDescriptor.MethodType.UNARY)
-                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, name))
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(service, name))
                 .build();
+    }
+
+    public static <Q, A> ServerCallHandler<Q, A> answering(CheckedFunction<Q, A, IOException> method) {
+        return ServerCalls.asyncUnaryCall((request, reply) -> {
+            try {
+                reply.onNext(method.apply(request));
+                reply.onCompleted();
+            } catch (IOException fault) {
+                reply.onError(Status.FAILED_PRECONDITION
+                        .withDescription(fault.toString())
+                        .asException());
+            }
+        });
     }
 
     private record Smile<T>(Class<T> type) implements MethodDescriptor.Marshaller<T> {
