@@ -1,13 +1,23 @@
-# A restore never ends if the longest backup is on a replica with no vote
+# A restore never ended if the longest backup was on a replica with no vote
 
-Status: open
+Status: fixed
 
-Found by a tester that was a model, on real processes. A cell grew from three replicas to five, and was restored from backups that differ and date from before it grew. The longest was on the fourth replica. The override exited 0, and the voters said for ever "its log has yet to reach" that log's end. More overrides and a restart did not help. No record was lost. With the longest backup on a voter, or the same backup on all five as the runbook says, the cell served.
+Found by a tester that was a model, on real processes. A cell grew from three replicas to five, and was restored from backups that differ and date from before it grew. The longest was on the fourth replica. The override exited 0, and the voters said for ever "its log has yet to reach" that log's end. No record was lost.
 
-**Cause, by reading.** `Recovery.highest` takes the floor from every replica that answers. Only the fourth reaches it, and `Growth.guardNonVoter` pauses its elections. The voters neither stand nor vote below the floor.
+**Cause.** `Recovery.highest` takes the floor from every replica that answers. The voters neither stand nor vote below it, and only a leader fed them. The one replica at the floor could not be elected.
 
-**A test had shown it.** `RestoreTest` could meet this case by chance. Commit 79d994e5 changed the order of its backups so that it misses the case, and recorded no bug. That was wrong: the fault was the system's.
+The same cause had two more forms:
 
-**Not tried.** At an override, the replica with the longest log could refuse the order if that log gives it no vote, as could any replica that hears of it, and name the folder to copy to a voter. To end by itself, the restore would have to hand that log to a voter before the floor is learned. Taking the floor from voters alone is no fix, as it would drop records that the override promises to keep. There was no time to change recovery safely.
+- The longest log makes its replica a voter, but the others' logs do not, so they refuse to vote for it.
+- With no backup or override: a newcomer has an entry that no other founder has, the cell loses power, and the leader loses its disk.
 
-**Test.** `RestoreTest.theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter`, as an expected failure.
+**A test had shown it.** `RestoreTest` could meet this case by chance. Commit 79d994e5 changed the order of its backups so that it missed the case, and recorded no bug. That was wrong: the fault was the system's. The order is now as it was.
+
+**Fix.** A voter that is below its floor and has had no leader for 3 s looks for a replica at the floor. If none of those can be elected, `StandIn` copies the log of one, through the same gate as a leader's entries, and its checkpoint if need be.
+It takes entries only from a log that is further than its own, which by Raft's rule for votes holds all that is committed of its own. It commits nothing, and acknowledges nothing. That is argued, and is not in the Spin models.
+
+**What lost.** Taking the floor from voters alone would drop records that the override promises to keep. Refusing the override would not help where there is none.
+
+**Test.** `RestoreTest.theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter`, the test after it, and `VotersTest.theFoundersGoOnThoughANewcomerHasTheLongestLog`. The second found [NEW150](bug-NEW150-newcomer-cannot-refill.md).
+
+**Cost.** One more call on the Raft port, which is made only in this state. If the replica at the floor runs an earlier release, the call fails, and the cell waits as before until that is upgraded.

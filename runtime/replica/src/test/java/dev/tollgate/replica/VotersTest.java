@@ -71,6 +71,26 @@ class VotersTest {
         }
     }
 
+    @Test
+    void aNewcomerThatLeadsRefillsAFounderFromACheckpointOfBeforeTheGrowth() throws IOException {
+        try (TestCell cell = foundedByThree()) {
+            cell.admitUntilPurged(cell.leader(), 0);
+            // They keep the checkpoint that they copy.
+            List.of(3, 4).forEach(newcomer -> cell.ownTuning.put(newcomer, TestCell.PLAIN));
+            cell.grow();
+            cell.awaitAgreement();
+            cell.decideWithout(List.of(2), "without-a-founder");
+            cell.decideWithout(List.of(0, 1), "by-a-newcomer");
+
+            cell.stop(0);
+            cell.empty(0);
+            cell.cutOff(List.of());
+            cell.start(0);
+
+            cell.awaitAgreement();
+        }
+    }
+
     /** Only the leader and the newcomers store the change. It then wins again, by the other founders' votes. */
     @Test
     void aLeaderThatIsElectedDuringTheGrowthStillNeedsTheFounders() throws IOException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.ALREADY_INSTALLED;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.IN_PROGRESS;
 import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.NOT_LEADER;
+import static org.apache.ratis.proto.RaftProtos.InstallSnapshotResult.SNAPSHOT_INSTALLED;
 
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoint;
@@ -123,13 +124,19 @@ final class CheckpointKeeper implements AutoCloseable {
                 ? whole
                 : whole.with(leadersVoters(notice).noLaterThan(position));
         // The notice has the leader's latest voters, which Ratis forgets again as it appends the entries before them.
-        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder()
-                .setLastRaftConfigurationLogEntryProto(StoredVoters.entry(requireNonNull(complete.voters())));
+        InstallSnapshotRequestProto.Builder reaching = notice.toBuilder().clearLastRaftConfigurationLogEntryProto();
         // Ratis declines unless the notice names an entry beyond the one after its own checkpoint.
         reaching.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setIndex(position.index() + 1);
         machine.offer(complete);
         try {
-            return server.installSnapshot(reaching.build());
+            InstallSnapshotReplyProto reply = server.installSnapshot(reaching.build());
+            if (reply.getResult() == SNAPSHOT_INSTALLED) {
+                // Only now, since Ratis installs nothing, then or ever after, if these voters lack the leader.
+                server.installSnapshot(reaching.setLastRaftConfigurationLogEntryProto(
+                                StoredVoters.entry(requireNonNull(complete.voters())))
+                        .build());
+            }
+            return reply;
         } finally {
             machine.offer(null);
         }
