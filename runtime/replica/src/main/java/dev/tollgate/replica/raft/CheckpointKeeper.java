@@ -124,6 +124,7 @@ final class CheckpointKeeper implements AutoCloseable {
                 ? whole
                 : whole.with(leadersVoters(notice).noLaterThan(position));
         // The notice has the leader's latest voters, which Ratis forgets again as it appends the entries before them.
+        LogEntryProto voters = StoredVoters.entry(requireNonNull(complete.voters()));
         InstallSnapshotRequestProto.Builder reaching = notice.toBuilder().clearLastRaftConfigurationLogEntryProto();
         // Ratis declines unless the notice names an entry beyond the one after its own checkpoint.
         reaching.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setIndex(position.index() + 1);
@@ -132,9 +133,7 @@ final class CheckpointKeeper implements AutoCloseable {
             InstallSnapshotReplyProto reply = server.installSnapshot(reaching.build());
             if (reply.getResult() == SNAPSHOT_INSTALLED) {
                 // Only now, since Ratis installs nothing, then or ever after, if these voters lack the leader.
-                server.installSnapshot(reaching.setLastRaftConfigurationLogEntryProto(
-                                StoredVoters.entry(requireNonNull(complete.voters())))
-                        .build());
+                server.installSnapshot(reaching.setLastRaftConfigurationLogEntryProto(voters).build());
             }
             return reply;
         } finally {
