@@ -10,3 +10,7 @@ A cell grew to five, one of the new replicas led, and its checkpoint dated from 
 **Fix.** The notice that installs names no voters. A second one gives them, under the same lock, and Ratis takes them without that check. It set them after the install before, too.
 
 **Test.** `VotersTest.aNewcomerThatLeadsRefillsAFounderFromACheckpointOfBeforeTheGrowth`. Its first version passed without the fix, probably as the newcomer had saved a later checkpoint. It was not run on separate processes.
+
+**What failed.** The first fix read the voters from the copy after the install had moved it. `RestoreTest.orOnOneThatTheOthersLogsDoNot` caught that.
+
+**A lead.** That fault also lost the answer to an install. The leader's log began right after the installed checkpoint, and the follower then waited for a later checkpoint, which nobody had. A connection that breaks at that moment may do the same. That was not tried.

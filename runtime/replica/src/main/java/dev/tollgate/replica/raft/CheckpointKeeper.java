@@ -133,7 +133,8 @@ final class CheckpointKeeper implements AutoCloseable {
             InstallSnapshotReplyProto reply = server.installSnapshot(reaching.build());
             if (reply.getResult() == SNAPSHOT_INSTALLED) {
                 // Only now, since Ratis installs nothing, then or ever after, if these voters lack the leader.
-                server.installSnapshot(reaching.setLastRaftConfigurationLogEntryProto(voters).build());
+                server.installSnapshot(
+                        reaching.setLastRaftConfigurationLogEntryProto(voters).build());
             }
             return reply;
         } finally {
