@@ -18,6 +18,6 @@ It takes entries only from a log that is further than its own, which by Raft's r
 
 **What lost.** Taking the floor from voters alone would drop records that the override promises to keep. Refusing the override would not help where there is none.
 
-**Test.** `RestoreTest.theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter`, the test after it, and `VotersTest.theFoundersGoOnThoughANewcomerHasTheLongestLog`. The second found [NEW150](bug-NEW150-newcomer-cannot-refill.md).
+**Test.** `RestoreTest.theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter`, the test after it, and `VotersTest.theFoundersGoOnThoughANewcomerHasTheLongestLog`. The second found [NEW150](bug-NEW150-newcomer-cannot-refill.md), and the third [NEW151](bug-NEW151-newcomer-stops-as-it-stands.md).
 
 **Cost.** One more call on the Raft port, which is made only in this state. If the replica at the floor runs an earlier release, the call fails, and the cell waits as before until that is upgraded.

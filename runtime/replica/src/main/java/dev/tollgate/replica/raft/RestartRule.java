@@ -70,6 +70,7 @@ final class RestartRule {
         return caughtUp()
                 && term > floorTerm()
                 && able.getAsBoolean()
+                && log.running()
                 && log.isSteady()
                 && knowsItsVoters()
                 && !witnesses.contradicted()

@@ -108,9 +108,7 @@ final class StandIn {
             participant.poller.poll(other);
             PeerStatus status = participant.poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
             if (status != null && status.last().reaches(rule.floorPosition())) {
-                if (status.leads()
-                        || (log.voters().contains(other)
-                                && status.details().voters().contains(other))) {
+                if (status.leads() || canBeElected(other, status.details())) {
                     return null;
                 }
                 atFloor.put(other, status);
@@ -123,6 +121,13 @@ final class StandIn {
                 .map(one -> new Source(one.getKey(), one.getValue().incarnation()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** One that starts in the middle of its own addition counts itself a voter, but does not stand. */
+    private boolean canBeElected(String name, PeerStatus.Details its) {
+        return log.voters().contains(name)
+                && its.voters().contains(name)
+                && (!its.votersAreChanging() || its.readiness().mayStand());
     }
 
     private long copySome(Source from) throws IOException, InterruptedException, ExecutionException, TimeoutException {
