@@ -121,16 +121,21 @@ class VotersTest {
     /** The newcomer has an entry that no other founder has, when the cell loses power and the leader its disk. */
     @Test
     void theFoundersGoOnThoughANewcomerHasTheLongestLog() throws IOException {
-        try (TestCell cell = foundedByThree()) {
-            int leader = cell.leader();
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).foundedWith(3)) {
+            List<Integer> founders = List.of(0, 1, 2);
+            List<Relay> toNewcomer =
+                    founders.stream().map(founder -> cell.proxy(founder, 3)).toList();
+            cell.start(0, 1, 2);
             cell.admit("early-entry", 1);
-            cell.proxy(leader, 3).ban("early-entry");
+            cell.awaitAgreement();
+            toNewcomer.forEach(relay -> relay.ban("early-entry"));
             cell.grow();
-            TestCell.awaitTrue(cell.proxy(leader, 3)::hasEnforcedBan);
+            TestCell.awaitTrue(() -> toNewcomer.stream().anyMatch(Relay::hasEnforcedBan));
 
-            List.of((leader + 1) % 3, (leader + 2) % 3).forEach(founder -> cell.setCut(founder, true));
+            int leader = cell.leader();
+            founders.stream().filter(founder -> founder != leader).forEach(founder -> cell.setCut(founder, true));
             cell.get(leader).request(new Request.Submit(Samples.query("late-entry"), 10_000), answer -> {});
-            cell.proxy(leader, 3).ban(null);
+            toNewcomer.forEach(relay -> relay.ban(null));
             TestCell.awaitTrue(() -> !leads(cell, leader));
             cell.stopAll();
             cell.empty(leader);
