@@ -13,6 +13,6 @@ Reading for the same mistake found another. A resumed lease that was replaced fo
 
 **Test.** `ResumeTest.nobodySpeaksForAnEarlierHolderOnceTheReplacementHasEnded`, and the test after it.
 
-**Run again.** The tester's script holds on real processes.
+**Run again.** The tester's script holds on real processes. In a later run the old room was also kept across checkpoints and a kill of every replica, and a renewal after that freed nothing.
 
 **Cost.** After such a resume the old room stays until its promise has run out, or its holder completes the old query itself.

@@ -18,6 +18,8 @@ A machine that runs the leader and an agent gained under 30 s between any two of
 
 **Test.** `CalendarTest.norCanItCreepAwayFromOneElectionToTheNext`, and the test after it. Seed 7100855 passes unchanged, as do 400 seeds from 8150001.
 
+**On real processes.** Under faketime, one site of two ran its agent and all the replicas, and gained 20 s before each of four elections. Events were dated 20, 40, 60 and 80 s ahead before the fix, and 20, 18, 16 and 15 s after it.
+
 **Cost.** No failover takes longer. Records before the second site's echo are dated early by the time that the cell had logged nothing, which is up to 10 s and the election. No bill is among them.
 While only one site of several answers, that adds up over elections and pauses, until a second does.
 

@@ -9,6 +9,6 @@ A configuration may have 16 MiB of names, and the queue of a connection counts o
 
 **Fix.** Copies of one version to one leader are spaced to a megabyte of names a second. A new version, or a new leader there, gets one at once.
 
-**Test.** `LargeTopologyTest`.
+**Test.** `LargeTopologyTest`. 300 seeds from 8160001 pass.
 
 **Cost.** If a copy is lost, the next follows up to 17 s later at the largest size. Below 100 KB of names it still goes with the next routine gossip.

@@ -20,6 +20,8 @@ It takes entries only from a log that is further than its own, which by Raft's r
 
 **Test.** `RestoreTest.theLongestBackupMayBeOnAReplicaThatItsLogDoesNotMakeAVoter`, the test after it, and `VotersTest.theFoundersGoOnThoughANewcomerHasTheLongestLog`. The second found [NEW150](bug-NEW150-newcomer-cannot-refill.md), and the third [NEW151](bug-NEW151-newcomer-stops-as-it-stands.md).
 
+**Run again.** On real processes, the first case still waited 45 s after the override before the fix. With it the cell serves, and has the longer backup's query.
+
 **Cost.** One more call on the Raft port, which is made only in this state. If the replica at the floor runs an earlier release, the call fails, and the cell waits as before until that is upgraded.
 
 The third test's set-up first assumed that the leader stays. On starved cores it did not, and the set-up failed in 5 runs of 30. It now bans the entry from every founder.
