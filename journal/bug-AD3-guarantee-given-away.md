@@ -12,6 +12,6 @@ While queries from before a change of guarantees still ran, a newcomer could tak
 
 **What failed.** Keeping back all other tenants' idle guarantees refuses the old tenant as well as the new. The order of the pools' indexes is wrong once an older guarantee is raised.
 
-A race between cells during such a drain is open, as [NEW116](bug-NEW116-race-while-a-guarantee-drains.md).
+A race between cells during such a drain was [NEW116](bug-NEW116-race-while-a-guarantee-drains.md).
 
 **Test.** `TenantLimitsTest.loweringOneGuaranteeGivesAwayNoOther` and `raisingOneGuaranteeGivesAwayNoOther`. The first case holds.

@@ -123,6 +123,7 @@ public sealed interface Message {
      * @param term repeated until it is granted
      * @param lacking the part of the need that is for bookings which wait for more of a loan. The last release sends none.
      * @param awaited null for none
+     * @param held the part of each pool's need that is held for a waiting query, and so has no part in its site's; null for none
      */
     record Demand(
             long[] returned,
@@ -130,7 +131,8 @@ public sealed interface Message {
             boolean[] warm,
             @Nullable TermRequest term,
             long @Nullable [] lacking,
-            @Nullable List<Awaited> awaited) {}
+            @Nullable List<Awaited> awaited,
+            long @Nullable [] held) {}
 
     /**
      * Asks the owner to hold room for a query that has waited long. It is of feature level 2.

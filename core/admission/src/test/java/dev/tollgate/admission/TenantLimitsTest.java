@@ -165,6 +165,20 @@ class TenantLimitsTest {
         assertThat(List.of(outcome("etl"), outcome("dash"))).containsExactly("no_capacity", "admit");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void passingAGuaranteeToAnotherTenantGivesAwayNoOther(boolean hadOneBefore) {
+        TenantLimit dash = guarantee("dash", "a", 30);
+        start(dash, guarantee(hadOneBefore ? "next" : "etl", "a", 60));
+        amend(1, topology(dash, guarantee("etl", "a", 60)));
+        cell.submit(2, pinned("etl", "etl", 60), FOREVER);
+        amend(3, topology(dash, guarantee("next", "a", 60)));
+        cell.submit(4, pinned("next", "next", 40), FOREVER);
+        cell.submit(6, pinned("dash", "dash", 30), 1);
+        cell.runUntil(8);
+        assertThat(List.of(outcome("next"), outcome("dash"))).containsExactly("no_capacity", "admit");
+    }
+
     @Test
     void aDrainIsWaitedOut() {
         start();

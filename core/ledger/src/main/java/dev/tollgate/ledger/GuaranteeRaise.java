@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * A guarantee was made or raised by so much. While earlier queries still hold those cores, it is the latest raises that
- * wait for them. Only the planner reads this.
+ * wait for them. Only leaders read this.
  */
 public record GuaranteeRaise(String pool, long millicores) {
     /** Older ones count as if they had always been there. */
@@ -21,13 +21,16 @@ public record GuaranteeRaise(String pool, long millicores) {
                 .mapToObj(after::resource)
                 .filter(resource -> resource.isPool() && !Guarantees.isShared(resource.name()))
                 .filter(pool -> after.successor(after.resourceIndex(pool.name())) == after.resourceIndex(pool.name()))
-                .map(pool -> new GuaranteeRaise(pool.name(), pool.capacity() - capacityIn(before, pool)))
+                .map(pool -> new GuaranteeRaise(pool.name(), capacityIn(after, pool) - capacityIn(before, pool)))
                 .filter(raise -> raise.millicores > 0);
         return Stream.concat(latest, earlier.stream()).limit(MOST_KEPT).toList();
     }
 
+    /** A guarantee that was removed keeps its pool, without a limit. */
     private static long capacityIn(Estate estate, Resource pool) {
         int index = estate.resourceIndex(pool.name());
-        return index == Estate.NONE ? 0 : estate.resource(index).capacity();
+        return index == Estate.NONE || estate.isLifted(index)
+                ? 0
+                : estate.resource(index).capacity();
     }
 }

@@ -150,6 +150,7 @@ public final class BorrowedLoan extends Loan {
         long[] returned = new long[resources.length];
         long[] need = new long[resources.length];
         long[] lacking = new long[resources.length];
+        long[] held = null;
         boolean[] warm = new boolean[resources.length];
         List<Message.Awaited> awaited = new ArrayList<>(0);
         needAsked = new long[resources.length];
@@ -159,6 +160,10 @@ public final class BorrowedLoan extends Loan {
             lacking[resource.line] = resource.lacking();
             needAsked[resource.line] = resource.lacking() > 0 ? resource.need() : 0;
             warm[resource.line] = isWarm(resource);
+            if (resource.held() > 0 && resource.rule.isPool()) {
+                held = held == null ? new long[resources.length] : held;
+                held[resource.line] = resource.held();
+            }
             if (resource.awaited() != null) {
                 awaited.add(resource.awaited());
             }
@@ -169,7 +174,8 @@ public final class BorrowedLoan extends Loan {
                 warm,
                 term.request(this::needsTerm, this::standingPins),
                 lacking,
-                awaited.isEmpty() ? null : awaited);
+                awaited.isEmpty() ? null : awaited,
+                held);
     }
 
     private boolean needsTerm() {

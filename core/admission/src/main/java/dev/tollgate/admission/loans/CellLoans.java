@@ -102,12 +102,16 @@ public final class CellLoans {
     public void recount(ResourceState resource) {
         if (resource.owned) {
             lender.recount(resource);
+            lender.withholdOverdraft(resource);
         } else {
             from(resource.resource().owner()).recount(resource);
         }
         ResourceState site = resource.rule.isPool() ? states.siteOf(resource) : resource;
         if (!states.poolsOf(site).isEmpty()) {
             unsettledPooledSites.set(site.index);
+            if (resource.owned && resource.rule.isPool()) {
+                site.touch();
+            }
         }
         if (states.poolsOf(resource).isEmpty()) {
             unsettled.set(resource.index);

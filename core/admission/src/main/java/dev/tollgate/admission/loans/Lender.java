@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.LedgerView;
@@ -69,6 +70,24 @@ final class Lender {
         }
         resource.setLent(lent, used, stranded);
         noteAwaited(resource);
+    }
+
+    /**
+     * Keeps the site's {@link Overdraft} back from its pools. All that is lent counts as taken, so this holds whatever the
+     * borrowers do at the same moment.
+     */
+    void withholdOverdraft(ResourceState site) {
+        List<ResourceState> pools = states.poolsOf(site);
+        if (pools.isEmpty()) {
+            return;
+        }
+        long unpooled = Overdraft.unpooled(states, site, each -> each.withheld() + each.need() - each.held());
+        for (LentLoan loan : loans) {
+            unpooled += loan.unpooled(site);
+        }
+        Map<ResourceState, Long> parts = Overdraft.byPool(
+                states, site, unpooled, pool -> pool.withheld() + pool.onLoan() + pool.reserved() + pool.earmarked());
+        pools.forEach(pool -> pool.setOverdraft(parts.getOrDefault(pool, 0L)));
     }
 
     /** The wish of highest value counts. Once its query is booked it is a need, and is held on until that has been lent. */
@@ -276,7 +295,11 @@ final class Lender {
     }
 
     private void grant(ResourceState resource, LentLoan loan, long wanted) {
-        long amount = Math.min(wanted, resource.spare() - resource.lacking() - resource.heldAgainst(loan.peer.cell));
+        long room = resource.spare() - resource.lacking() - resource.heldAgainst(loan.peer.cell);
+        if (resource.overdraft() > 0) {
+            room += Math.min(resource.overdraft(), loan.comingUnderPools(states.siteOf(resource)));
+        }
+        long amount = Math.min(wanted, room);
         if (amount > 0) {
             loan.lend(resource, amount);
         }
@@ -302,7 +325,7 @@ final class Lender {
         if (!resource.rule.isLentAhead() || states.estate().isLifted(resource.index) || inShortage(resource)) {
             return 0;
         }
-        long share = (long) (FLOAT_SHARE * resource.free() / loans.size());
+        long share = (long) (FLOAT_SHARE * (resource.free() - resource.overdraft()) / loans.size());
         return share < LEAST_FLOAT * resource.capacity() ? 0 : share;
     }
 }

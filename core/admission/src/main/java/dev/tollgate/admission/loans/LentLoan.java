@@ -2,6 +2,7 @@ package dev.tollgate.admission.loans;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Timeline;
@@ -104,6 +105,24 @@ final class LentLoan extends Loan {
             usable -= need(pool) - use(pool);
         }
         return Math.max(0, Math.min(outstanding(resource), usable));
+    }
+
+    /** What the borrower may hold of a site outside its pools. */
+    long unpooled(ResourceState site) {
+        return Math.max(
+                Overdraft.unpooled(states, site, this::outstanding),
+                Math.min(outstanding(site), Overdraft.unpooled(states, site, this::booked)));
+    }
+
+    /** The part of that for which it has asked for pools, since a query that replaces an older one comes under them. */
+    long comingUnderPools(ResourceState site) {
+        return Math.max(0, unpooled(site) - Overdraft.unpooled(states, site, this::booked));
+    }
+
+    private long booked(ResourceState resource) {
+        Message.Demand demand = demandFor(resource);
+        long[] held = demand == null ? null : demand.held();
+        return need(resource) - (held == null ? 0 : held[resource.line]);
     }
 
     /** The part of its use that the borrower gives up if it is lent no more. */

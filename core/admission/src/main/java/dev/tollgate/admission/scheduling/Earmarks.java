@@ -1,6 +1,7 @@
 package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.attempts.Booking;
+import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
@@ -78,7 +79,7 @@ final class Earmarks {
         }
         List<Shortfall> unmet = new ArrayList<>();
         List<Booking> hopeless = new ArrayList<>();
-        long unclaimed = resource.attainable() - resource.reserved() - resource.earmarked();
+        long unclaimed = resource.attainable() - resource.reserved() - resource.earmarked() - overdraftOn(resource);
         for (Shortfall shortfall : line) {
             if (canEarmark(resource, shortfall.booking, shortfall.amount())) {
                 meet(shortfall, resource);
@@ -94,6 +95,17 @@ final class Earmarks {
             shortfalls.put(resource.index, unmet);
         }
         hopeless.forEach(booking -> listener.failed(booking, resource));
+    }
+
+    /** The part of an {@link Overdraft} that it would bear even if every idle loan came back. */
+    private long overdraftOn(ResourceState pool) {
+        if (!pool.rule.isPool()) {
+            return 0;
+        }
+        ResourceState site = states.siteOf(pool);
+        long unpooled = Overdraft.unpooled(states, site, each -> each.used() - each.held());
+        return Overdraft.byPool(states, site, unpooled, each -> each.used() - each.held() - each.lacking())
+                .getOrDefault(pool, 0L);
     }
 
     /** Whether all its proofs have come, and it waits for cells that answer. Had one fallen silent, it would have failed. */

@@ -1,8 +1,8 @@
 package dev.tollgate.admission.scheduling;
 
+import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
-import dev.tollgate.ledger.GuaranteeRaise;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
@@ -10,7 +10,6 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.flow.FreeCapacities;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -146,28 +145,17 @@ final class SitePools implements AvailableCapacity {
                 : Long.MAX_VALUE;
     }
 
-    /** An overdraft comes out of the shared pool first, and then out of the guarantees that were raised last. */
     private long ownFree(String site) {
         if (!tenant.guaranteedCores().containsKey(site)) {
             return 0;
         }
         ResourceState own = states.named(Guarantees.ownPool(site, tenant.name()));
-        long owed = overdraft(site) - states.named(Guarantees.sharedPool(site)).free();
-        Map<ResourceState, Long> idle = new HashMap<>();
-        for (Iterator<GuaranteeRaise> raises = states.ledger().raises().iterator(); owed > 0 && raises.hasNext(); ) {
-            GuaranteeRaise raise = raises.next();
-            ResourceState pool = states.named(raise.pool());
-            if (pool.resource().from() == own.resource().from()) {
-                long waiting =
-                        Math.min(Math.min(owed, raise.millicores()), idle.computeIfAbsent(pool, ResourceState::free));
-                idle.merge(pool, -waiting, Long::sum);
-                owed -= waiting;
-            }
-        }
-        return idle.getOrDefault(own, own.free());
+        return own.free()
+                - Overdraft.divide(states, states.named(site), overdraft(site), ResourceState::free)
+                        .getOrDefault(own, 0L);
     }
 
-    /** What queries from before a change of guarantees hold of the site, and no pool has room for. */
+    /** The site's {@link Overdraft}, by what is said to be in use. */
     private long overdraft(String site) {
         ResourceState whole = states.named(site);
         if (overdraftBySite[whole.resource().from()] == UNKNOWN) {

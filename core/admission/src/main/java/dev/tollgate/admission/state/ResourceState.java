@@ -52,6 +52,7 @@ public final class ResourceState {
     private boolean ownerSilent;
     private boolean mayBeDraining;
     private long stranded;
+    private long overdraft;
 
     // Only while a replacement is planned: what counts as free whatever else holds, and whether there is nothing else.
     private long ownRoom;
@@ -164,6 +165,11 @@ public final class ResourceState {
         return stranded;
     }
 
+    /** If it is an owned pool, its part of the site's {@link Overdraft}. That is neither booked nor lent. */
+    public long overdraft() {
+        return overdraft;
+    }
+
     public long capacity() {
         return Math.max(ownRoom, Math.min(nominal, healthy));
     }
@@ -179,7 +185,7 @@ public final class ResourceState {
 
     /** What the cell may reserve without asking anyone. */
     public long holding() {
-        return owned ? capacity() - withheld - onLoan : onLoan;
+        return owned ? capacity() - withheld - overdraft - onLoan : onLoan;
     }
 
     /** What the cell holds and has not earmarked. It is negative after a loss of capacity. */
@@ -272,6 +278,13 @@ public final class ResourceState {
         setLoans(borrowed, ceiling, othersUse, silent);
     }
 
+    public void setOverdraft(long amount) {
+        if (overdraft != amount) {
+            overdraft = amount;
+            touch();
+        }
+    }
+
     public void setMayBeDraining(boolean doubtful) {
         mayBeDraining = doubtful;
     }
@@ -289,6 +302,7 @@ public final class ResourceState {
     void define(Resource latest) {
         resource = latest;
         nominal = latest.capacity();
+        overdraft = 0;
         touch();
     }
 

@@ -80,7 +80,6 @@ class LateNewsTest {
 
     /** Of the site's 320 cores 200 are in use and 100 are guaranteed, so only one of the three may have 20. */
     @Test
-    @KnownBug("NEW116")
     void cellsThatRaceWhileAGuaranteeDrainsGiveAwayNoOther() {
         TenantLimit dashboard = Regions.guaranteed("dashboard", "na1", 100);
         Regions regions = new Regions(dashboard, Regions.guaranteed("etl", "na1", 200));
