@@ -14,3 +14,5 @@ Status: fixed
 If the two amounts have no common divisor of 100 or more, that would move too much of the input, and the query needs one unit more, as the model's rounding says.
 
 **Test.** `TenantLimitsTest.aQueryOfExactlyItsQuotaIsAdmittedHoweverItIsSplit`, `aBillOfExactlyTheBudgetIsAdmitted` and `aTransferOfExactlyBothItsQuotasIsAdmittedThoughItIsSplit`. The first case holds.
+
+**Run again.** On real processes, both first scripts hold. So do the four split transfers of the second case, each of which the last release refuses as `over_quota`.

@@ -20,4 +20,4 @@ The heir could not simply drop it, since a borrower that is only cut off goes on
 
 **Weighed.** Listing the index before the record is logged would close a gap of one round trip, but a borrower whose site moves again could then be bound to an heir that it no longer asks. A real loan from the heir needs room that is withheld for this very lease.
 
-Only a borrower that lives can pass a loan on. What that leaves is open, as [NEW115](bug-NEW115-loan-not-passed-on.md).
+Only a borrower that lives can pass a loan on. What that left was [NEW115](bug-NEW115-loan-not-passed-on.md).

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Vacated.class, name = "vacated"),
     @JsonSubTypes.Type(value = Entry.KeepLoan.class, name = "keep_loan"),
     @JsonSubTypes.Type(value = Entry.PassOn.class, name = "pass_on"),
+    @JsonSubTypes.Type(value = Entry.Cosign.class, name = "cosign"),
     @JsonSubTypes.Type(value = Entry.DayBegun.class, name = "day_begun"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
@@ -130,11 +131,24 @@ public sealed interface Entry {
     /** What this cell holds of a kept loan under that closed index rests on the heir's terms from now on. */
     record PassOn(int resource, int heir) implements Entry {}
 
+    /** What this cell holds under those closed indexes rests on the heir's terms too from now on. It is of feature level 2. */
+    record Cosign(List<Integer> resources, int heir) implements Entry {}
+
     /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
     record WriteOff(int borrower) implements Entry {}
 
-    /** The borrower logs the write-off that it heard of. The counters are by the owner's resources, in order. */
-    record WrittenOff(int owner, long lapses, long lapsedToMs, long[] lent, long[] returned) implements Entry {}
+    /**
+     * The borrower logs the write-off that it heard of. The counters are by the owner's resources, in order.
+     *
+     * @param passedOn that of the request whose term ran out, or null for none
+     */
+    record WrittenOff(
+            int owner,
+            long lapses,
+            long lapsedToMs,
+            long[] lent,
+            long[] returned,
+            @Nullable List<Integer> passedOn) implements Entry {}
 
     /** The borrower ends the leases that rest on a term which has run out, but for those pinned past that time. */
     record TermOver(int owner, long passedMs) implements Entry {}

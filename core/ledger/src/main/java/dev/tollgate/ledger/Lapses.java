@@ -1,11 +1,16 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -68,7 +73,8 @@ final class Lapses {
             return Accounts.DONE;
         }
         loans.setTerms(loans.terms().hearing(heard.owner(), heard.lapses()));
-        endTerm(heard.owner(), heard.lapsedToMs());
+        // A term from before the heir cosigned gave nothing away, and may have ended before what was promised.
+        endTerm(heard.owner(), heard.lapsedToMs(), Set.copyOf(requireNonNullElse(heard.passedOn(), List.of())));
         int[] resources = accounts.estate().ownedBy(heard.owner());
         for (int line = 0; line < Math.min(resources.length, heard.lent().length); line++) {
             accounts.writeOff(resources[line], cell, heard.lent()[line], heard.returned()[line], heard.lapses());
@@ -77,7 +83,12 @@ final class Lapses {
     }
 
     Outcome endTerm(int owner, long passedMs) {
-        Predicate<Snapshot.HeldLease> over = lease -> lease.pinnedMs() <= passedMs && restsOnTerm(lease, owner);
+        return endTerm(owner, passedMs, loans.terms().inheritedBy(owner).collect(Collectors.toSet()));
+    }
+
+    private Outcome endTerm(int owner, long passedMs, Set<Integer> cosigned) {
+        Predicate<Snapshot.HeldLease> over =
+                lease -> lease.pinnedMs() <= passedMs && restsOnTerm(lease, owner, cosigned);
         leases.all().stream().filter(held -> over.test(held.stored())).forEach(expire);
         replaced.dropIf(over);
         return Accounts.DONE;
@@ -97,6 +108,20 @@ final class Lapses {
         }
         loans.setTerms(loans.terms().passingOn(resource, heir));
         return Accounts.DONE;
+    }
+
+    /** Returns the leases that it has pinned: those that needed no term so far, and so were promised whole. */
+    List<Snapshot.HeldLease> cosign(List<Integer> resources, int heir) {
+        Set<Integer> closed = Set.copyOf(resources);
+        Predicate<Snapshot.HeldLease> promisedWhole =
+                lease -> Arrays.stream(lease.claims().resources()).anyMatch(closed::contains) && needsNoTerm(lease);
+        List<Leases.Held> whole = leases.all().stream()
+                .filter(held -> promisedWhole.test(held.stored()))
+                .toList();
+        whole.forEach(held -> leases.pin(held, Long.MAX_VALUE));
+        replaced.pinIf(promisedWhole);
+        loans.setTerms(loans.terms().cosigning(resources, heir));
+        return whole.stream().map(Leases.Held::stored).toList();
     }
 
     /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */
@@ -123,10 +148,16 @@ final class Lapses {
         IntStream.range(0, after.cellCount()).forEach(this::assumeTerm);
     }
 
-    private boolean restsOnTerm(Snapshot.HeldLease lease, int owner) {
+    private boolean needsNoTerm(Snapshot.HeldLease lease) {
+        return Arrays.stream(lease.claims().resources())
+                .allMatch(index ->
+                        loans.terms().termOwnersOf(index, accounts.estate()).equals(List.of(cell)));
+    }
+
+    private boolean restsOnTerm(Snapshot.HeldLease lease, int owner, Set<Integer> cosigned) {
         Estate estate = accounts.estate();
         return Arrays.stream(lease.claims().resources())
-                .anyMatch(index -> loans.terms().termOwnerOf(index, estate) == owner
+                .anyMatch(index -> (loans.terms().termOwnerOf(index, estate) == owner || cosigned.contains(index))
                         && !loans.terms().isOnShare(lease, index, estate));
     }
 }

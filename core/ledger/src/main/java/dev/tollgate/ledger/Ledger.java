@@ -207,6 +207,8 @@ public final class Ledger {
             lapses.keep(keep.owner());
         } else if (entry instanceof Entry.PassOn passed) {
             return lapses.passOn(passed.resource(), passed.heir());
+        } else if (entry instanceof Entry.Cosign cosign) {
+            changed.addAll(lapses.cosign(cosign.resources(), cosign.heir()));
         } else if (entry instanceof Entry.DayBegun begun) {
             spending.begunEverywhere(begun.day());
         } else if (entry instanceof Entry.Seen seen) {

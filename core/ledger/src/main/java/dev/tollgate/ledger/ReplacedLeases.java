@@ -158,6 +158,18 @@ final class ReplacedLeases {
         byDeadline.stream().filter(over).toList().forEach(this::drop);
     }
 
+    /** Each for all of its time. */
+    void pinIf(Predicate<HeldLease> promisedWhole) {
+        for (HeldLease old : byDeadline.stream().filter(promisedWhole).toList()) {
+            HeldLease pinned = old.pinnedToItsDeadline();
+            requireNonNull(lines.get(old.id()))
+                    .replaced
+                    .replaceAll(each -> each.id().equals(old.id()) ? pinned : each);
+            byDeadline.remove(old);
+            byDeadline.add(pinned);
+        }
+    }
+
     void dropOverdue(long clockMs) {
         while (!byDeadline.isEmpty() && byDeadline.first().deadlineMs() <= clockMs) {
             drop(byDeadline.first());

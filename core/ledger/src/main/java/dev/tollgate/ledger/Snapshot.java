@@ -88,6 +88,11 @@ public record Snapshot(
                     transfer == null ? 0 : transfer.microUsd() / 1e6);
         }
 
+        HeldLease pinnedToItsDeadline() {
+            return new HeldLease(
+                    id, claims, lengthMs, deadlineMs, deadlineMs, onShare, resumption, someShares, transfer, run);
+        }
+
         /** Of these claims, those on borrowed quotas rest on standing shares. */
         Claims onShares() {
             return onShare ? claims : requireNonNullElse(someShares, Claims.NONE);

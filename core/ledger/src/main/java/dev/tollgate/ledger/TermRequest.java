@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the topology from which the standing shares among the pins follow
  * @param clockMs the borrower's lease time
  * @param dateMs the borrower's. In later periods it spends only its standing share of a budget. Null below level 2.
- * @param passedOn closed resources of fenced owners. The borrower's use of them ends with this term too, but for the pins.
+ * @param passedOn closed resources that the owner has inherited. The borrower's use of them ends with this term too, but for the pins.
  */
 public record TermRequest(
         long leader,
@@ -45,9 +45,9 @@ public record TermRequest(
         this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of());
     }
 
-    /** Enough to name it, and to count its term. */
+    /** Enough to name it, to count its term, and to tell what ends with that. */
     public TermRequest withoutPins() {
-        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of(), dateMs);
+        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of(), dateMs, passedOn);
     }
 
     public boolean follows(TermRequest other) {

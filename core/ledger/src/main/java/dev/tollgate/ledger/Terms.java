@@ -9,7 +9,9 @@ import dev.tollgate.model.Resource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param held by owner
  * @param kept by fenced owner, whether its loan is past lapsing
  * @param heirs by closed resource of such an owner, the cell whose terms have taken the place of the owner's
+ * @param cosigners by closed resource, the later owners on whose terms it rests as well
  */
 public record Terms(
         Map<Integer, Granted> granted,
@@ -28,11 +31,12 @@ public record Terms(
         Map<Integer, Share> shares,
         Map<Integer, Held> held,
         Map<Integer, Boolean> kept,
-        Map<Integer, Integer> heirs) {
+        Map<Integer, Integer> heirs,
+        Map<Integer, List<Integer>> cosigners) {
     /** Outlasts any election or restart of the owner, and still gives the room back within two minutes. */
     public static final long TERM_MS = 90_000;
 
-    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     /** The owner's clock may run this much faster than the borrower's. */
     private static final double CLOCK_RATE_ERROR = 0.01;
@@ -129,6 +133,7 @@ public record Terms(
         held = requireNonNullElse(held, Map.of());
         kept = requireNonNullElse(kept, Map.of());
         heirs = requireNonNullElse(heirs, Map.of());
+        cosigners = requireNonNullElse(cosigners, Map.of());
     }
 
     public @Nullable Granted grantedTo(int borrower) {
@@ -159,12 +164,39 @@ public record Terms(
         return heirs.getOrDefault(resource, estate.resource(resource).owner());
     }
 
+    /** All whose terms that use needs: the cell above, and the cosigners. */
+    public List<Integer> termOwnersOf(int resource, Estate estate) {
+        int first = termOwnerOf(resource, estate);
+        return cosigners.containsKey(resource)
+                ? Stream.concat(Stream.of(first), cosignersOf(resource).stream())
+                        .distinct()
+                        .toList()
+                : List.of(first);
+    }
+
+    /** Without those whose write-off nobody can hear of. */
+    public List<Integer> cosignersOf(int resource) {
+        return cosigners.getOrDefault(resource, List.of()).stream()
+                .filter(heir -> !kept.containsKey(heir))
+                .toList();
+    }
+
+    /** The closed resources that rest on the terms of that cell, though it never lent them. */
+    public Stream<Integer> inheritedBy(int heir) {
+        return Stream.concat(
+                        heirs.keySet().stream().filter(resource -> Objects.equals(heirs.get(resource), heir)),
+                        cosigners.keySet().stream()
+                                .filter(resource -> cosignersOf(resource).contains(heir)))
+                .distinct()
+                .sorted();
+    }
+
     /** Whether the resource has moved, and nobody can hear of a write-off by the cell on whose terms it rests. */
     public boolean mayPassOn(int resource, Estate estate) {
         return !estate.isOpen(resource) && kept.containsKey(termOwnerOf(resource, estate));
     }
 
-    /** Whether the lease may hold the resource with no term. An heir knows of no standing share under a closed index. */
+    /** Whether the lease may hold the resource with no term. A loan that is passed on has no standing share. */
     public boolean isOnShare(Snapshot.HeldLease lease, int resource, Estate estate) {
         return lease.restsOnShareOf(resource)
                 && estate.resource(resource).isTenantQuota()
@@ -172,27 +204,38 @@ public record Terms(
     }
 
     Terms granting(int borrower, Granted term) {
-        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept, heirs);
+        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept, heirs, cosigners);
     }
 
     Terms hearing(int owner, long lapses) {
-        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept, heirs);
+        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept, heirs, cosigners);
     }
 
     Terms sharing(Map<Integer, Share> changed) {
-        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept, heirs);
+        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept, heirs, cosigners);
     }
 
     Terms holding(int owner, Held term) {
-        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept, heirs);
+        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept, heirs, cosigners);
     }
 
     Terms keeping(int owner) {
-        return new Terms(granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)), heirs);
+        return new Terms(granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)), heirs, cosigners);
     }
 
     Terms passingOn(int resource, int heir) {
-        return new Terms(granted, lapsesHeard, shares, held, kept, with(heirs, Map.of(resource, heir)));
+        return new Terms(granted, lapsesHeard, shares, held, kept, with(heirs, Map.of(resource, heir)), cosigners);
+    }
+
+    Terms cosigning(List<Integer> resources, int heir) {
+        Map<Integer, List<Integer>> more = new HashMap<>();
+        for (int resource : resources) {
+            more.put(
+                    resource,
+                    Stream.concat(cosignersOf(resource).stream(), Stream.of(heir))
+                            .toList());
+        }
+        return new Terms(granted, lapsesHeard, shares, held, kept, heirs, with(cosigners, more));
     }
 
     private static <V> Map<Integer, V> with(Map<Integer, V> map, Map<Integer, V> changes) {

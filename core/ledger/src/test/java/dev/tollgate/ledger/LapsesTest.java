@@ -70,7 +70,7 @@ class LapsesTest {
         cells.apply(admit("replaced", "iad", 40, 30, null, 0));
         cells.apply(admit("home", "fra", 5, 30, "replaced", 0));
 
-        cells.apply(new Entry.WrittenOff(NA, 1, lapsedToMs, new long[] {100_000}, new long[] {70_000}));
+        cells.apply(new Entry.WrittenOff(NA, 1, lapsedToMs, new long[] {100_000}, new long[] {70_000}, null));
         assertThat(cells.reservedCores(IAD)).isEqualTo(left);
         assertThat(cells.reservedCores(FRA)).isEqualTo(5);
     }

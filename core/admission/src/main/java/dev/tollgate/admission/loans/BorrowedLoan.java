@@ -72,6 +72,12 @@ public final class BorrowedLoan extends Loan {
         return term.isFromAfter(stamp);
     }
 
+    /** More rests on the owner's terms from now on, which the next request lists. */
+    void cosigned() {
+        term.endNothingSooner();
+        term.hurry(context.time().stamp());
+    }
+
     /** An owner that answers will grant a new term, once its write-off has been logged here. */
     @Override
     Cover cover() {
@@ -97,8 +103,15 @@ public final class BorrowedLoan extends Loan {
                 && grant.returned() != null
                 && grant.lapses() > Math.max(lapsesProposed, terms().lapsesHeardFrom(peer.cell))) {
             lapsesProposed = grant.lapses();
+            List<Integer> listed = grant.request().passedOn();
             proposeWriteOff(
-                    new Entry.WrittenOff(peer.cell, grant.lapses(), grant.lapsedToMs(), offer.lent(), grant.returned()),
+                    new Entry.WrittenOff(
+                            peer.cell,
+                            grant.lapses(),
+                            grant.lapsedToMs(),
+                            offer.lent(),
+                            grant.returned(),
+                            listed.isEmpty() ? null : listed),
                     onCoverChange);
         }
         boolean renewed = grant != null && term.takeUp(grant.request());
@@ -192,6 +205,12 @@ public final class BorrowedLoan extends Loan {
                     standingShare(resource), terms().share(resource.index).claimed());
             if (share > 0) {
                 pins.add(new TermRequest.Pin(resource.index, share, TermRequest.FOR_EVER));
+            }
+        }
+        for (int closed : states.passedOnTo(peer.cell)) {
+            long share = terms().share(closed).claimed();
+            if (share > 0 && !terms().heirs().containsKey(closed)) {
+                pins.add(new TermRequest.Pin(closed, share, TermRequest.FOR_EVER));
             }
         }
         return pins;

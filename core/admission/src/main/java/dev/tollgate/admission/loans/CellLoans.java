@@ -21,6 +21,7 @@ public final class CellLoans {
     private final List<BorrowedLoan> borrowed = new ArrayList<>();
     private final Lender lender;
     private final KeptLoans kept;
+    private final Cosigners cosigners;
     private final BitSet unsettled = new BitSet();
     private final BitSet unsettledPooledSites = new BitSet();
     private Runnable onCoverChange = () -> {};
@@ -30,6 +31,7 @@ public final class CellLoans {
         states = context.states();
         lender = new Lender(context, lent);
         kept = new KeptLoans(context, this::from, () -> onCoverChange.run());
+        cosigners = new Cosigners(context, this::from);
         takeUpEstate();
     }
 
@@ -59,10 +61,11 @@ public final class CellLoans {
     /** The loans on which the claims rest. */
     public List<BorrowedLoan> behind(Claims claims) {
         return Arrays.stream(claims.resources())
-                .map(states::termOwnerOf)
+                .mapToObj(states::termOwnersOf)
+                .flatMap(List::stream)
                 .filter(owner -> owner != states.cell())
                 .distinct()
-                .mapToObj(this::from)
+                .map(this::from)
                 .toList();
     }
 
@@ -91,6 +94,7 @@ public final class CellLoans {
         lender.sweep();
         borrowed.forEach(BorrowedLoan::sweep);
         kept.sweep();
+        cosigners.sweep();
         boolean timed = false;
         for (LentLoan loan : lent) {
             timed |= loan.sweep();

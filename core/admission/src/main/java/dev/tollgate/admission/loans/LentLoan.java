@@ -189,7 +189,7 @@ final class LentLoan extends Loan {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }
-        return mayHoldPassedOn(granted, Map.of())
+        return mayHoldPassedOn(granted, granted.standing())
                 || holdsMoreThan(
                         granted.standing(),
                         resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);

@@ -88,6 +88,11 @@ final class LoanTerm {
         return states.ledger().clockMs() - Terms.MARGIN_MS >= fromMs + Terms.TERM_MS;
     }
 
+    /** Ends no lease before a whole term has passed from now, which outlasts what any other cell's term has promised. */
+    void endNothingSooner() {
+        fromMs = Math.max(fromMs, states.ledger().clockMs());
+    }
+
     boolean isFromAfter(long stamp) {
         return granted != null && granted.stamp() > stamp;
     }

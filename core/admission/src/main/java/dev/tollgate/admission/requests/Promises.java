@@ -169,11 +169,12 @@ public final class Promises {
     private double safeS(HeldLease lease, long from) {
         double safeS = Double.POSITIVE_INFINITY;
         for (int index : lease.claims().resources()) {
-            int owner = states.termOwnerOf(index);
-            if (owner != states.cell()) {
-                double termS = (loans.from(owner).safeUntil(lease) - from) / (double) Timeline.SECOND;
-                boolean onShare = states.ledger().loans().terms().isOnShare(lease, index, states.estate());
-                safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
+            for (int owner : states.termOwnersOf(index)) {
+                if (owner != states.cell()) {
+                    double termS = (loans.from(owner).safeUntil(lease) - from) / (double) Timeline.SECOND;
+                    boolean onShare = states.ledger().loans().terms().isOnShare(lease, index, states.estate());
+                    safeS = Math.min(safeS, Math.max(termS, onShare ? (double) Loans.USUAL_LEASE_S : 0));
+                }
             }
         }
         return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);

@@ -38,7 +38,7 @@ public final class Pins {
         ended.clear(owner);
         List<TermRequest.Pin> pins = new ArrayList<>();
         amounts.forEach((resource, byEnd) -> {
-            if (states.termOwnerOf(resource) == owner) {
+            if (states.termOwnersOf(resource).contains(owner)) {
                 byEnd.tailMap(clockMs, false)
                         .forEach((endMs, amount) -> pins.add(new TermRequest.Pin(resource, amount, endMs)));
             }
@@ -57,7 +57,7 @@ public final class Pins {
                 && mayBeNeededBy(lease)
                 && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
             for (int resource : lease.claims().resources()) {
-                ended.set(states.termOwnerOf(resource));
+                states.termOwnersOf(resource).forEach(ended::set);
             }
         }
     }

@@ -97,21 +97,26 @@ public final class ResourceStates implements AvailableCapacity {
         return ledger.loans().terms().termOwnerOf(resource, estate());
     }
 
-    /** If the resource has been passed on, its heir's silence shows in the index that is open now. */
+    /** See {@link Terms#termOwnersOf}. */
+    public List<Integer> termOwnersOf(int resource) {
+        return ledger.loans().terms().termOwnersOf(resource, estate());
+    }
+
+    /** If the resource has been passed on or cosigned, its heir's silence shows in the index that is open now. */
     public boolean hasSilentTermOwner(int resource) {
         boolean passedOn = termOwnerOf(resource) != states[resource].resource().owner();
-        return states[passedOn ? estate().successor(resource) : resource].ownerSilent();
+        return (!passedOn && states[resource].ownerSilent())
+                || ((passedOn || termOwnersOf(resource).size() > 1)
+                        && states[estate().successor(resource)].ownerSilent());
     }
 
     /** The closed resources that this cell's queries hold on that heir's terms. */
     public List<Integer> passedOnTo(int heir) {
-        Map<Integer, Integer> heirs = ledger.loans().terms().heirs();
-        return heirs.isEmpty()
-                ? List.of()
-                : heirs.keySet().stream()
-                        .filter(resource -> termOwnerOf(resource) == heir && states[resource].reserved() > 0)
-                        .sorted()
-                        .toList();
+        return ledger.loans()
+                .terms()
+                .inheritedBy(heir)
+                .filter(resource -> states[resource].reserved() > 0)
+                .toList();
     }
 
     /** Returns whether the estate was amended. */

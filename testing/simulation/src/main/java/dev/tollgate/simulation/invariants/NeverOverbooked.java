@@ -114,11 +114,12 @@ public final class NeverOverbooked implements Invariant {
         Terms terms = home.loans().terms();
         return Arrays.stream(claims.getOrDefault(admission.id, Claims.NONE).resources())
                 .filter(index -> estate.successor(index) == estate.resourceIndex(resource))
-                .anyMatch(index -> {
-                    int owner = terms.termOwnerOf(index, estate);
-                    return writeOffs(owner, admission.cell, terms.heirs().containsKey(index))
-                            > terms.lapsesHeardFrom(owner);
-                });
+                .anyMatch(index -> terms.termOwnersOf(index, estate).stream()
+                        .anyMatch(owner -> writeOffs(
+                                        owner,
+                                        admission.cell,
+                                        owner != estate.resource(index).owner())
+                                > terms.lapsesHeardFrom(owner)));
     }
 
     /** An heir that has lent nothing itself writes no event. */

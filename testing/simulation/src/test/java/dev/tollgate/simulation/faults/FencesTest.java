@@ -11,7 +11,6 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Tampering;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +88,6 @@ class FencesTest {
     }
 
     @Test
-    @KnownBug("NEW115")
     void alsoWhenThatIsLostBeforeItsLenderIsFenced() {
         regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
         regions.move(AP, EUROPE, List.of(), null);
@@ -105,7 +103,6 @@ class FencesTest {
     }
 
     @Test
-    @KnownBug("NEW115")
     void alsoWhenThatWasTheHeirAndHasMovedTheSiteOn() {
         String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
         regions.move(NA, EUROPE, List.of(), null);

@@ -1,0 +1,109 @@
+package dev.tollgate.simulation.faults;
+
+import static dev.tollgate.simulation.faults.Regions.AP;
+import static dev.tollgate.simulation.faults.Regions.EU;
+import static dev.tollgate.simulation.faults.Regions.NA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.TenantLimit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is borrowed of a resource that has moved rests on its heir's terms too. */
+class CosignersTest {
+    private static final List<String> EUROPE = List.of("eu0", "eu1", "eu2", "eu3");
+
+    private Regions regions = new Regions();
+
+    @Test
+    void aLongLeaseThatWasRenewedAfterTheMoveKeepsItsRoomAndNoLonger() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(300));
+        regions.move(AP, EUROPE, List.of(), null);
+        assertThat(regions.keeps(id, 40)).isTrue();
+        assertThat(regions.renew(id).lease().remainingS()).isGreaterThan(295);
+        loseBothAndFenceTheLender();
+
+        regions.stage.runFor(293);
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 121))).isFalse();
+        regions.stage.runFor(25);
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+    }
+
+    @Test
+    void aBorrowerThatCannotReachTheHeirStopsThoughItsLenderAnswers() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.cutOff(AP);
+
+        assertThat(regions.keeps(id, 75)).isTrue();
+        assertThat(regions.keeps(id, 20)).isFalse();
+    }
+
+    @Test
+    void anHeirThatIsAwayFromTheStartBindsNobody() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.cutOff(AP);
+        regions.move(AP, EUROPE, List.of(), null);
+        assertThat(regions.keeps(id, 150)).isTrue();
+    }
+
+    @Test
+    void norDoesOneThatWasFencedInTime() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.loseAndFence(AP);
+        assertThat(regions.keeps(id, 150)).isTrue();
+    }
+
+    /** The holder of a lease that was replaced may not have heard of that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatAFormerHeirPromisedWholeOutlastsALapse(boolean replaced) {
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(300));
+        regions.move(NA, EUROPE, List.of(), null);
+        regions.loseAndFence(EU);
+        regions.stage.runFor(250);
+        assertThat(regions.renew(id).lease().remainingS()).isGreaterThan(299);
+        if (replaced) {
+            regions.admit(regions.pinned(NA, "na1", 1).withLeaseS(300).withReplaces(id));
+        }
+        regions.move(AP, EUROPE, List.of(), null);
+        regions.cutOff(AP);
+        regions.stage.runFor(120);
+        regions.stage.world.network().heal();
+
+        regions.stage.runFor(170);
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 121))).isFalse();
+        regions.stage.runFor(15);
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+    }
+
+    @Test
+    void aStandingShareOfAMovedQuotaNeitherLapsesNorIsGivenAway() {
+        regions = new Regions(new TenantLimit("default", 100.0, null, null));
+        regions.move(EU, List.of(), List.of("default"), null);
+        regions.stage.runFor(10);
+        String id = regions.admit(regions.pinned(NA, "na1", 40).withLeaseS(30));
+        regions.move(AP, List.of(), List.of("default"), null);
+        regions.stage.runFor(10);
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(2);
+        regions.cutOff(NA);
+        regions.stage.runFor(2);
+        assertThat(regions.ask(AP, new Request.Fence("eu"))).isInstanceOf(Answer.Synced.class);
+
+        assertThat(regions.keeps(id, 150)).isTrue();
+        assertThat(regions.fits(regions.pinned(AP, "ap1", 61))).isFalse();
+    }
+
+    private void loseBothAndFenceTheLender() {
+        regions.stage.world.group(NA).stop();
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(2);
+        assertThat(regions.ask(AP, new Request.Fence("eu"))).isInstanceOf(Answer.Synced.class);
+    }
+}
