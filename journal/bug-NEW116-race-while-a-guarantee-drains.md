@@ -20,3 +20,5 @@ Such a race for the last room often has no winner while idle loans are out: 129 
 
 **Weighed.** A check in the ledger needs a new record, and protects nothing more: a new leader works the overdraft out from the ledger, and a deposed one commits nothing.
 Telling borrowers of it as use of the pool would refuse the old query's own replacement.
+
+**A planted bug was replaced.** Leases that lose their claims on the pools now count as an overdraft, so that bug no longer takes a guarantee, and `TenantPromisesKept` had nothing to catch in 2,000 seeds. It is now shown shared cores that are counted against a guarantee, with the same seeds and checker.

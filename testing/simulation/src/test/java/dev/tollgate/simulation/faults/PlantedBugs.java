@@ -6,10 +6,12 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Ways to change what passes between the core and its world. */
 final class PlantedBugs {
@@ -78,6 +81,33 @@ final class PlantedBugs {
                 return snapshot;
             }
         };
+    }
+
+    /** What they took of a site's shared pool is counted against a guarantee there. The site's own sum stays right. */
+    static Tampering confusingPools() {
+        return new Tampering() {
+            @Override
+            public Snapshot restored(Snapshot snapshot) {
+                Estate estate = new Estate(snapshot.charter());
+                for (Snapshot.HeldLease lease : snapshot.leases()) {
+                    int[] resources = lease.claims().resources();
+                    Arrays.setAll(resources, claim -> guaranteeInPlaceOf(resources[claim], estate));
+                }
+                return snapshot;
+            }
+        };
+    }
+
+    private static int guaranteeInPlaceOf(int resource, Estate estate) {
+        Resource shared = estate.resource(resource);
+        return IntStream.range(0, estate.resourceCount())
+                .filter(index -> LoanRule.of(shared) == LoanRule.SHARED_POOL
+                        && LoanRule.of(estate.resource(index)) == LoanRule.GUARANTEE
+                        && estate.resource(index).from() == shared.from()
+                        && estate.isOpen(index)
+                        && !estate.isLifted(index))
+                .findFirst()
+                .orElse(resource);
     }
 
     /** A stored snapshot is read back at the newest feature level, whatever it had. */

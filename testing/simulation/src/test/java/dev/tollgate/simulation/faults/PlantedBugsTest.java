@@ -204,7 +204,11 @@ class PlantedBugsTest {
     @Test
     void aSnapshotThatLosesWhatItsLeasesTookOfGuaranteedCores() {
         assertCaught(ReleasedOnce.class, PlantedBugs.forgettingPools());
-        assertCaughtIn(Simulation::squeezing, TenantPromisesKept.class, PlantedBugs.forgettingPools());
+    }
+
+    @Test
+    void aSnapshotThatCountsSharedCoresAgainstAGuarantee() {
+        assertCaughtIn(Simulation::squeezing, TenantPromisesKept.class, PlantedBugs.confusingPools());
     }
 
     @Test
