@@ -18,7 +18,7 @@ There were two cases. The borrower was lost before its lender was fenced, and th
 **Test.** `FencesTest.alsoWhenThatIsLostBeforeItsLenderIsFenced` and the test after it, and `CosignersTest`. `testing/spin/loans/cosign.pml` holds, and rejects seven planted bugs. It has one heir and no leader changes.
 `NeverOverbooked` now excuses a lease whose promise has run out after a cosigner's write-off, as it does after a lender's.
 
-**Run again.** Both cases on real processes, with a lease of 60 s and one of 140 s. The first one's cores were back 93 s after the loss, and the second's after 145 to 147 s.
+**Run again.** Both cases on real processes, with a lease of 60 s and one of 140 s. The first one's cores were back 93 s after the loss, and the second's after 145 to 147 s. Before the fix, neither was back after 175 s in the first case.
 
 **Cost.** A lease from before a move now also ends if the new owner is away for over 85 s and is not fenced by then. Its long renewals wait for the slower of two round trips.
 
