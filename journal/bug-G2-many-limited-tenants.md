@@ -2,9 +2,9 @@
 
 Status: open
 
-When a thousand tenants with quotas first use them all at once, their queries take several times as long as unlimited tenants' do, and on a busy machine many get 429.
+What is left is a difference in speed that no documented promise rules out: the first use of a whole quota waits for a recall, and a refusal at a quota waits half a second for news.
 
-Found by a tester that was a model, on real processes. It saw waits of 11 s, and a 503 for a polite tenant.
+Found by a tester that was a model, on real processes. A thousand tenants at their quotas sent 3,000 queries. It saw waits of 11 s, and a 503 for a polite tenant.
 
 **Cause.** Probes, drafts, offers and the release of bills each walked every quota. And a quota is lent out in advance, so the first query that needs all of it waits for a recall from a third cell.
 
@@ -12,10 +12,17 @@ Found by a tester that was a model, on real processes. It saw waits of 11 s, and
 
 **Test.** `LateNewsTest.aTenantWithAQuotaIsFirstAnsweredAsQuicklyAsOneWithout` is expected to fail. It shows the recall, for one tenant. `CapacityViewTest.aLimitThatWasRemovedLeavesTheView` passes.
 
-**Run again.** Once, with `testing/benchmarks/limits.py tenants`, on an overloaded machine. The polite tenant was always admitted. The first burst took 6.3 s and 45% of it got 429, against 1.0 s and none for unlimited tenants. The fourth to sixth took 0.7 to 0.8 s, against 0.4 to 0.6 s.
+**Run again,** with `testing/benchmarks/limits.py tenants`, three times each way on a quiet machine of 32 cores (AMD EPYC):
 
-[Rebuilding loans](loan-states.md#size) has figures from a quiet machine.
+| the slowest answer to | with limits | without |
+| --- | --- | --- |
+| the first 1,000 queries | 0.37 to 0.51 s | 0.21 to 0.27 s |
+| each later burst of 3,000 | 0.54 to 0.60 s | 0.13 to 0.22 s |
+| the polite tenant | 0.17 s | 0.15 s |
 
-**Run again later,** once each way, with all nodes on four cores. At their quotas, the tenants' five bursts took 1.4 s and then 0.7 to 0.8 s, against 1.3 s and then 0.7 to 1.0 s for unlimited tenants. Nobody got 429 or 503. Only the first use of the quotas is still slower: 3.2 s against 1.4 s.
+Nobody got 429 or 503, so the promises of a decision within 2 s and of fair shares hold. In the simulation, on three continents, a thousand first uses at once were all admitted within 0.31 s.
 
-**Why the rest is not fixed.** If any cell could admit a tenant's whole quota without asking, two could at once, so an exact quota costs some cell a round trip. The recall from a third cell could be spared only by lending no standing shares, and a tenant would then stop everywhere when its quota's owner is lost.
+On four cores of an overloaded machine, the first 1,000 took 4.2 s with limits and 2.2 s without, and only the unlimited tenants got any 429. In an earlier overloaded run, 45% of the first burst with limits got 429. The polite tenant was always admitted.
+
+**Why the rest cannot be fixed.** A cell can admit a whole quota without asking only if it holds all of it. At most one cell can, or the quota would not be exact. And the others must hold their standing shares, or the tenant would stop everywhere when that cell is lost.
+Without the wait for news, a query would be refused for good though the release of its quota had been acknowledged.
