@@ -99,6 +99,10 @@ final class AppendGate {
         if (!log.last().equals(before)) {
             count(request);
         }
+        if (reply.isDone() && !reply.isCompletedExceptionally() && reply.join().getResult() != AppendResult.SUCCESS) {
+            // A refusal acknowledges nothing. Behind a hung sync, the leader would never learn where this log ends.
+            return reply;
+        }
         long leaderTerm = request.getLeaderTerm();
         CompletableFuture<AppendEntriesReplyProto> result =
                 lastReply.thenCompose(inTurn -> reply).thenCompose(given -> onceSynced(given, leaderTerm));
