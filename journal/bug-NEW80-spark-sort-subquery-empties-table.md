@@ -11,3 +11,5 @@ Found by a tester that was a model, on real processes.
 **Fix.** A plan whose order has a subquery keeps its partitions, so no sort is added, and the subquery runs with the rest of the query. Such a write makes a file for each partition, which may be more than before.
 
 **Test.** `FileWriteTest.aSubqueryInTheRowsOrderRunsBeforeTheWrite`, whose two cases failed without the fix.
+
+**Rerun.** The tester's script holds: all three overwrites are refused, and `t` keeps its 100 rows. With an allowed subquery, the write runs in the right order.
