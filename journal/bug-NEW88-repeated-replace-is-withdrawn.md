@@ -10,3 +10,5 @@ Found by a tester that was a model, on real processes. A resumed holder's `repla
 **Fix.** Any call under the failed call's name counts as its repeat. So does Java's `resumeShared`, which had the same fault.
 
 **Tests.** `HolderTest.aResumedHoldersRepeatedReplacementIsNotWithdrawn`, the test after it, and `test_a_resumed_holders_repeated_replacement_is_not_withdrawn`. Each failed without the fix.
+
+**The first case again.** It holds on real processes, for both clients.
