@@ -1,11 +1,13 @@
-# NEW96. Connections of a removed authority stayed open
+# A mesh connection of a removed authority stayed open
 
 Status: fixed
 
-Found by a tester that was a model, on real processes. After an authority was replaced, an agent kept a mesh connection that had been made with one of its certificates.
+Found by a tester that was a model, on real processes. After the three steps that replace an authority, an agent refused a fresh connection with an old certificate, but kept one that was already open.
 
-**Cause.** Open connections were checked against revocations and peers, but not against the authorities, and only at the end that had accepted them.
+**Cause.** The check of open connections looked at revocations and peers, and not at the chain. It also covered only those that the node had accepted, and not those that it had dialled.
 
-**Fix.** Both ends verify the other's chain again whenever the authorities change.
+**Fix.** Both ends check the other's chain before the connection is used, and again after each change of the files. A dialled connection is now also closed when its server's certificate is revoked.
 
-**Test.** `RemovedAuthorityTest`.
+**Test.** `RemovedAuthorityTest` fails without it, for both directions.
+
+**Cost.** One more verification at each end of a new mesh connection. A connection remembers the certificates that it began with, so removing the old authority also closes those of sound nodes that date from before their renewal. They dial again, and messages under way are lost, as at any break. Neither cost was measured.

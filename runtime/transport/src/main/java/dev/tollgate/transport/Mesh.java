@@ -134,7 +134,6 @@ public final class Mesh<T> {
     }
 
     private void open(Connection<T> connection, NetSocket socket, boolean accepted) {
-        connection.open(socket);
         if (tls != null) {
             try {
                 X509Certificate[] chain = socket.peerCertificates().stream()
@@ -145,6 +144,7 @@ public final class Mesh<T> {
                 connection.close(anonymous.toString());
             }
         }
+        connection.open(socket);
     }
 
     /** At once too, since a resumed session is not verified again. */
