@@ -34,7 +34,8 @@ public record FixedCurve(double level, double usdWeight, boolean hasThreshold) i
     }
 
     private static double areaUpTo(double fill) {
-        return StrictMath.exp(GROWTH * (fill - USUAL_FILL)) / GROWTH + StrictMath.exp(GROWTH_AT_TOP * (fill - 1)) / GROWTH_AT_TOP;
+        return StrictMath.exp(GROWTH * (fill - USUAL_FILL)) / GROWTH
+                + StrictMath.exp(GROWTH_AT_TOP * (fill - 1)) / GROWTH_AT_TOP;
     }
 
     private record Area(double scale, double usdWeight, AvailableCapacity room, boolean empty) implements Costs {
