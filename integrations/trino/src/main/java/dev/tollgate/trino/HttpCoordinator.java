@@ -106,11 +106,6 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Behind> redirect(String name) {
-        return standard(probes.redirect(name));
-    }
-
-    @Override
     public CompletableFuture<?> runTrivialQuery() {
         return standard(probes.runTrivialQuery());
     }

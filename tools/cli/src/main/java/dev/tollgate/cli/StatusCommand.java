@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.Figures;
@@ -34,15 +35,15 @@ final class StatusCommand extends ClientCommand {
     @Override
     int execute() throws IOException {
         ids.forEach(QueryFile::refuseInPlaceOfId);
-        try (TollgateClient client = connect()) {
+        try (BlockingClient client = connect().blocking()) {
             if (ids.isEmpty()) {
-                CapacityView view = client.blocking().capacity();
+                CapacityView view = client.capacity();
                 print(json, view, describe(view));
                 return view.cells().stream().allMatch(cell -> cell.reachable() || cell.fenced()) ? 0 : 1;
             }
             boolean allKnown = true;
             for (String id : ids) {
-                allKnown &= show(id, Onlooker.read(client, id));
+                allKnown &= show(id, client.get(id));
             }
             return allKnown ? 0 : 1;
         }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -32,11 +31,7 @@ public final class Backup {
         try {
             freeze(source, frozen, ATTEMPTS);
             Files.createDirectories(requireNonNull(draft.getParent()));
-            // It will hold every tenant's queries.
-            Files.createDirectory(
-                    draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            List<Path> entries = Folders.walk(frozen.root());
-            for (Path entry : entries.subList(1, entries.size())) {
+            for (Path entry : Folders.walk(frozen.root())) {
                 Files.copy(entry, draft.resolve(frozen.root().relativize(entry)));
             }
             DataFolder copy = new DataFolder(draft, source.identity());

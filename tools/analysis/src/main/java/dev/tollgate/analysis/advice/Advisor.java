@@ -60,7 +60,7 @@ public final class Advisor {
         trace = excerpt.lines().stream()
                 .map(line -> Copying.applyTo(line, catalog))
                 .toList();
-        spanS = excerpt.cycleS();
+        spanS = excerpt.spanS();
         usdWeight = 1 / options.policy().start(graph.estate, 0).usdPerValue();
     }
 
@@ -96,7 +96,7 @@ public final class Advisor {
                 .parallel()
                 .map(this::trial)
                 .toList();
-        return new AdviceFindings(graph, catalog, trace, spanS, usdWeight, diskGb)
+        return new AdviceFindings(graph, catalog, trace, spanS, usdWeight)
                 .advice(chosen, rounds.get(0), checks.get(0), checks.get(1));
     }
 
@@ -153,7 +153,6 @@ public final class Advisor {
     }
 
     private Catalog with(List<Chosen> chosen) {
-        return catalog.withCopies(Stream.concat(chosen.stream().map(Chosen::copy), Copying.unsized(catalog).stream())
-                .toList());
+        return catalog.withCopies(chosen.stream().map(Chosen::copy).toList());
     }
 }
