@@ -10,6 +10,8 @@ Found by comparing the manual with the last release's promise, that a query fail
 As in the release, a stage that is running goes on until its lease runs out. An overwrite that has already deleted its old rows still waits, since to fail would leave its table empty.
 
 **Test.** `ContactTest`, which timed out without the probes, and `Stages.downBetweenStages` in `testing/spark/run stages`. That case used to require that a statement outlives an outage of 50 s, against the promise.
-It now requires the failure after about 10 s, that each of its reservations is released once, and plain Spark's result once Tollgate is back. `brieflyDownBetweenStages` requires that a statement outlives an outage of 6 s.
+It now requires the failure within 11.5 s, that each of its reservations is released once and none by expiry, and plain Spark's result once Tollgate is back. It took 11.0 s, since up to a second passes before a read begins.
+`brieflyDownBetweenStages` requires that a statement outlives 6 s in which the nodes are frozen, and 6 s in which every connection is reset, and that both its stages complete.
+A reviewer that was a model found an earlier form too weak: it allowed 18 s, broke no connection in the brief outage, and ignored the causes of release.
 
 **Cost.** A statement no longer survives a long outage between its stages. One that waits makes a call each second.

@@ -12,4 +12,8 @@ It does not grow with the length of the cut, and the query then sends nothing fo
 **Why it stays.** A window of one burst would end it. But a flow carries at most one window in each round trip, so at 160 ms a fast one would never get more than 62% of the rate that it
 reserved, cut or no cut, and its query would outlast its declared time. No window gives both.
 
+**Other ways,** weighed by argument and not tried. Pacing at the receiver comes after the link, and a receive window small enough to hold the bytes back limits the rate as ours would.
+The sender's own pacing cannot reach bytes that it has written. The kernel's `SO_MAX_PACING_RATE` can, but it is for one socket, where a flow has many, and Java 17 lacks it.
+The most hopeful is to reset a stalled connection, which drops what it holds, and have the next relay resume the read. A read must outlast a cut, so that needs a change to the relays' protocol.
+
 **Expected failure.** `WindowTest.noMoreThanABurstFollowsACutOfALongLink`. `onALongLinkItIsWhatTheLinkHoldsAndHalfABurst` holds the present bound.

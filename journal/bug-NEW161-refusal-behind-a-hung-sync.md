@@ -9,6 +9,6 @@ it never learned that the follower needed a copy, until the disk came back. Noth
 
 **Fix.** A refusal acknowledges nothing, so it is sent at once.
 
-**Test.** That test, unchanged. In an instrumented copy, the follower copied in 6 of 10 runs without the fix, and 9 of 9 with it. It was not shown on separate processes.
+**Test.** `AppendGateTest.aRefusalDoesNotWaitForAnEarlierSync` fails without the fix. The first test is unchanged. In an instrumented copy of it, the follower copied in 6 of 10 runs without the fix, and 9 of 9 with it. It was not shown on separate processes.
 
 **A wrong guess.** It was first put down to a load of 300.

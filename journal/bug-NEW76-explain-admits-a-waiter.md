@@ -1,13 +1,16 @@
 # `tollgate explain ID` admits an abandoned waiter
 
-Status: open
+Status: fixed
 
 A waiter's caller left, room came, and the wait ended. `explain` then admitted and billed the query, though it is said to reserve nothing. This can happen for `lease_s` after the wait.
 
 **Found by** a tester that was a model, on real processes.
 
-**Cause.** `explain` reads the record with `GET`, and since [Q4's fix](bug-Q4-ghost-waiters.md) every read asks for a waiting query.
+**Cause.** `explain` read the record with `GET`, and since [Q4's fix](bug-Q4-ghost-waiters.md) every read asked for a waiting query.
 
-**Fix.** None was tried, for lack of time. A poller's read must still admit, so `explain` needs a read that does not ask.
+**Fix.** `GET` takes `peek=true`, which reads the record and does not ask. `explain` sends it, and so do `status ID` and the web page, which had the same fault. Lists and `/query` never asked.
+It travels as an optional field of `Request.Get`, so it needs no feature level.
 
-**Test.** `GhostWaitersTest.explainingAnAbandonedQueryDoesNotAdmitIt`, expected to fail. It sends the leader the read that `explain` causes, so a fix must change that request in the test too.
+**Cost.** A script that polls a waiter only with `tollgate status` no longer keeps its turn. A node of the last release refuses the parameter, and the commands then read plainly, which asks if the leader is already upgraded.
+
+**Test.** `GhostWaitersTest.explainingAnAbandonedQueryDoesNotAdmitIt`, which now sends the new read, and `anOnlookerKeepsNoPlaceForAGhost`.

@@ -16,5 +16,13 @@ every job now names its site, and the scheduler starts no task elsewhere: see [J
 statement brings a result of a folder that is allowed only at sin to a driver at fra, which is now refused, as [K6](bug-K6-rows-leave-allowed-sites.md) asks. No
 task runs for it.
 
-A copy accepts that refusal, if no row was read. It adds the same statement on a folder that is allowed only at fra, which must run, give plain Spark's count, and read nowhere else. It holds.
-On 00a83f6 it fails for both folders, with 30,000 and 25,000 rows read at forbidden sites. Each was run once.
+An earlier rerun used a weaker copy, which accepted that refusal and ran the statement only on another folder. These runs use the tester's own script and checks, in which the statement must
+run, and read at sin alone. Only the set-up differs. Each was run once.
+
+| set-up | 00a83f6 | now |
+| --- | --- | --- |
+| as the tester's, with the driver at fra | the find | refused, so the script ends with 2 |
+| the driver at sin | fails: 15,000 rows read at iad, and 10,000 at fra | holds: 80,000 rows, all at sin |
+| the driver at fra, with `aggregatesMayLeave` | | refused, since this join runs at the driver's site. The control, a LEFT JOIN, holds. |
+
+**Cost.** Such a join of a restricted folder needs a driver at an allowed site, even where its count may leave.

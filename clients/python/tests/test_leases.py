@@ -89,6 +89,24 @@ def test_an_unheard_admission_is_cancelled_unless_its_call_is_repeated(world: Wo
     assert world.node.endings == ["cancel dropped", "complete repeated"]
 
 
+def test_a_resumed_holders_repeated_replacement_is_not_withdrawn(world: World) -> None:
+    answers = {"grown": BUSY}
+
+    def script(op: str, key: str) -> Answer:
+        if key == "q" and op != "complete":
+            return held(key, resumed={**world.node.first_bodies["resume", key], "wait_s": 0})
+        return answers.get(key) or usual(op, key)
+
+    world.node.script = script
+    with world.client(patience_s=1).resume("q") as reservation:
+        with pytest.raises(Unavailable):
+            reservation.replace(query("grown", 600))
+        answers.clear()
+        reservation.replace(query("grown", 600))
+        world.sleep(60)
+    assert world.node.endings == ["complete q", "complete grown"]
+
+
 def test_a_resume_waits_for_the_decision_and_then_for_the_earlier_holder(world: World) -> None:
     decided_at, alone_at = world.now + 100, world.now + 200
 

@@ -46,7 +46,7 @@ class Holders:
         encode(query)
         labels = dict(query.get("labels") or {})
         given = labels.pop(HOLDER_LABEL, None)
-        holder = resumed_as or given or self._name_for(query_id)
+        holder = self._name_for(query_id, resumed_as or given)
         lease_s = query.get("lease_s") or DEFAULT_LEASE_S
         withdraw = partial(self._withdraw, query_id, holder)
         try:
@@ -83,10 +83,14 @@ class Holders:
     def release_deadline(self) -> float:
         return min(self.calls.deadline(), _clock.now() + RELEASE_PATIENCE_S)
 
-    def _name_for(self, query_id: str) -> str:
-        earlier = self._unanswered.pop((os.getpid(), query_id), None)
-        _exits.releases.pop(earlier, None)
-        return earlier.holder if earlier else secrets.token_hex(8)
+    def _name_for(self, query_id: str, fixed: str | None) -> str:
+        """A call under the name of one that failed takes its place, however it came by that name."""
+        key = (os.getpid(), query_id)
+        earlier = self._unanswered.get(key)
+        if earlier and (not fixed or fixed == earlier.holder) and self._unanswered.pop(key, None):
+            _exits.releases.pop(earlier, None)
+            return earlier.holder
+        return fixed or secrets.token_hex(8)
 
     def _keep_for_repeat(self, call: _Unanswered, lasts_s: float) -> None:
         if self._unanswered.setdefault((os.getpid(), call.query_id), call) is call:

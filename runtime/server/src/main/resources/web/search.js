@@ -50,7 +50,7 @@ async function look() {
   const own = followed;
   if (!own || own.settled) return;
   const path = `v1/queries/${encodeURIComponent(own.id)}`;
-  const record = await get(`${path}?timeout_s=${CELL_TIMEOUT_S}`).catch((failure) => ({ failure }));
+  const record = await get(`${path}?peek=true&timeout_s=${CELL_TIMEOUT_S}`).catch((failure) => ({ failure }));
   const decided = record.decision === "admit" || record.decision === "reject";
   if (decided) own.asked ??= await get(`${path}/query?timeout_s=${CELL_TIMEOUT_S}`).catch(() => null);
   if (record.decision === "pending") record.inLine = await placeInLine(own.id);

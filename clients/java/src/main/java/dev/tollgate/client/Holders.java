@@ -49,6 +49,7 @@ final class Holders {
     Handout reserve(Query query, @Nullable String resumedAs, Handout handout) {
         String given = resumedAs == null ? query.labels().get(Holder.LABEL) : null;
         String holder = resumedAs != null ? resumedAs : given != null ? given : withdrawals.holderFor(query.id());
+        withdrawals.repeated(query.id(), holder);
         Query named = Holder.named(query, holder);
         Call submit = Call.submit(named);
         CompletableFuture<Reservation> decided = submit.answer.thenCompose(reply -> reply.status() == 409
@@ -73,6 +74,7 @@ final class Holders {
     Handout reserveShared(Query query) {
         Call submit = Call.submit(query);
         String holder = query.labels().get(Holder.LABEL);
+        withdrawals.repeated(query.id(), holder);
         return start(
                 handout(decided -> {}),
                 submit,
@@ -87,6 +89,7 @@ final class Holders {
     }
 
     Handout resumeShared(String id) {
+        withdrawals.takenUp(id);
         Call renew = Call.about(Op.RENEW, id);
         return start(
                 handout(decided -> {}),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes back submits whose answers nobody heard. The caller of one that failed may repeat it as the same holder, so that
@@ -49,6 +50,19 @@ final class Withdrawals {
         return earlier != null
                 ? Objects.requireNonNull(earlier.named.labels().get(Holder.LABEL))
                 : Tags.fresh().substring(1);
+    }
+
+    /** A call under the name of one that failed takes its place, however it came by that name. */
+    synchronized void repeated(String id, @Nullable String holder) {
+        Failed earlier = failed.get(id);
+        if (earlier != null && Objects.equals(holder, earlier.named.labels().get(Holder.LABEL))) {
+            failed.remove(id);
+        }
+    }
+
+    /** Its caller now holds it under no name, which the record will not show. */
+    synchronized void takenUp(String id) {
+        failed.remove(id);
     }
 
     /** The first is kept, since a later call can only have lost to it. Only the client's thread calls it. */

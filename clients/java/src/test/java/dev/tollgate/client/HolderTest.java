@@ -142,6 +142,35 @@ class HolderTest extends ClientRig {
     }
 
     @Test
+    void aResumedHoldersRepeatedReplacementIsNotWithdrawn() {
+        BlockingClient client = client(
+                        options -> options.withUrls(List.of(first.url())).withPatience(Duration.ofSeconds(1)))
+                .blocking();
+        first.script = (op, id) -> id.equals("q") ? resumed(id, first.resumedBy.get(id), 0) : FakeNode.problem(503, 0);
+        Reservation old = client.resume("q");
+        assertThatThrownBy(() -> loop.await(old.replace(query("grown").withLeaseS(600))))
+                .hasStackTraceContaining("TollgateException");
+        first.script = (op, id) -> id.equals("q") ? resumed(id, first.resumedBy.get(id), 0) : FakeNode.held(id, 600);
+        assertThat(loop.await(old.replace(query("grown").withLeaseS(600))).mayRun())
+                .isTrue();
+        loop.pass(60_000);
+        assertThat(first.endings()).doesNotContain("cancel grown");
+    }
+
+    @Test
+    void norIsAnUnheardAdmissionThatItsCallerTakesUpAsShared() {
+        TollgateClient client =
+                client(options -> options.withUrls(List.of(first.url())).withPatience(Duration.ofSeconds(1)));
+        first.script = (op, id) -> FakeNode.problem(503, 0);
+        assertThatThrownBy(() -> client.blocking().reserve(query("q").withLeaseS(600)))
+                .isInstanceOf(TollgateException.class);
+        first.script = (op, id) -> FakeNode.held(id, 600);
+        assertThat(loop.await(client.resumeShared("q")).mayRun()).isTrue();
+        loop.pass(60_000);
+        assertThat(first.endings()).isEmpty();
+    }
+
+    @Test
     void aResumeWaitsForTheDecisionAndThenForTheEarlierHolder() {
         long decidedUs = loop.micros() + 100_000_000;
         long aloneUs = decidedUs + 100_000_000;

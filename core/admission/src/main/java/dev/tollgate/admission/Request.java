@@ -40,8 +40,13 @@ public sealed interface Request {
         }
     }
 
+    /** It asks for a waiting query, unless {@code peek} is true. The last release sends no such field, and passes over it. */
     @JsonTypeName("Get")
-    record Get(String id) implements Request, OfId {}
+    record Get(String id, @Nullable Boolean peek) implements Request, OfId {
+        public Get(String id) {
+            this(id, null);
+        }
+    }
 
     @JsonTypeName("Renew")
     record Renew(String id) implements Request, OfId {}

@@ -7,7 +7,6 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -131,19 +130,42 @@ class GhostWaitersTest {
         assertThat(outcomeOf("again")).isEqualTo("admit");
     }
 
-    /** The read stands for what {@code tollgate explain} sends. A fix gives that a request of its own. */
     @Test
-    @KnownBug("NEW76")
     void explainingAnAbandonedQueryDoesNotAdmitIt() {
         cell.submit(1, whole, 14);
         ask(2, "first", new Request.Submit(whole.withId("gone").withMaxWaitS(20).withLeaseS(60), 1000));
-        ask(40, "explain", new Request.Get("gone"));
+        ask(40, "explain", new Request.Get("gone", true));
         cell.runUntil(42);
         assertThat(outcomeOf("explain")).isNotEqualTo("admit");
     }
 
     @Test
-    @KnownBug("NEW77")
+    void anOnlookerKeepsNoPlaceForAGhost() {
+        cell.submit(1, whole, 19);
+        ask(2, "first", new Request.Submit(whole.withId("gone"), 1000));
+        cell.submit(3, whole.withId("live"), 1000);
+        for (int atS = 4; atS <= 22; atS++) {
+            ask(atS, "gone", new Request.Get("gone", true));
+        }
+        ask(22, "seen", new Request.Get("live", true));
+        cell.runUntil(23);
+        assertThat(outcomeOf("gone")).isEqualTo("Pending");
+        assertThat(outcomeOf("seen")).isEqualTo("admit");
+    }
+
+    @Test
+    void oneLongPauseIsForgottenOnceTheCallerPollsFast() {
+        cell.submit(1, whole, 109);
+        ask(2, "first", new Request.Submit(whole.withId("gone").withLeaseS(60), 0));
+        cell.submit(3, whole.withId("live"), 1);
+        for (int atS = 32; atS <= 100; atS++) {
+            ask(atS, "poll", new Request.Get("gone"));
+        }
+        cell.runUntil(115);
+        assertThat(cell.results.get("live").atS()).isLessThan(111);
+    }
+
+    @Test
     void aPollOfThreeRequestsKeepsItsTurnBetweenPolls() {
         cell.submit(1, whole, 89);
         ask(2, "first", new Request.Submit(whole.withId("slow").withLeaseS(60), 0));

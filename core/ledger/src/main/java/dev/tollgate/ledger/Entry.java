@@ -57,6 +57,7 @@ public sealed interface Entry {
      * @param paidMicroUsd the part of its bill that the query which it replaces has paid
      * @param shrinks true for a {@link Shrink}, whose claims follow from those of the query that it replaces
      * @param expectedS how long the leader expects it to run
+     * @param mayBePolled true for a replacement that could wait, so that a request about it does not show who has heard
      */
     record Admit(
             Query query,
@@ -65,10 +66,11 @@ public sealed interface Entry {
             @Nullable Claims carried,
             @Nullable Long paidMicroUsd,
             @Nullable Boolean shrinks,
-            @Nullable Double expectedS)
+            @Nullable Double expectedS,
+            @Nullable Boolean mayBePolled)
             implements Entry {
         public Admit(Query query, Decision.Admission decision) {
-            this(query, decision, null, null, null, null, null);
+            this(query, decision, null, null, null, null, null, null);
         }
 
         public boolean onlyShrinks() {

@@ -268,6 +268,9 @@ public final class Ledger {
             return new Outcome.Refused(obstacle);
         }
         takeOver(old, query.id(), claims);
+        if (old != null && Boolean.TRUE.equals(admit.mayBePolled())) {
+            replaced.keepUntilGivenUp(query.id());
+        }
         spending.add(bill, timeMs);
         return found(grant(admit, claims, old, tenant), true);
     }

@@ -127,6 +127,11 @@ final class ReplacedLeases {
         }
     }
 
+    /** Those before this query then go only when their holder ends them, or their time is up. */
+    void keepUntilGivenUp(String id) {
+        predecessorsOf(id).forEach(old -> resumed(id, old.deadlineMs()));
+    }
+
     /** The holder knows that this query was admitted, and so has left those that it replaced. */
     void heardOf(String id, long clockMs) {
         Line line = lineOf(id);

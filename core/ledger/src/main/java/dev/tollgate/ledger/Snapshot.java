@@ -106,7 +106,8 @@ public record Snapshot(
      * A lease that has ended, but whose holder may not have heard of its replacement.
      *
      * @param successor the latest in its line of replacements
-     * @param resumedUntilMs until this lease time, a request about the line may come from a holder that has resumed it
+     * @param resumedUntilMs until this lease time, a request about the line may come from a holder that has resumed it,
+     *     or that polls
      */
     public record ReplacedLease(HeldLease lease, String successor, long resumedUntilMs) {}
 

@@ -81,7 +81,7 @@ class ReplacedLeasesTest {
         Entry.Admit next = admit("b", "fra", needed, 10, "a", 0);
 
         Outcome outcome = cells.apply(new Entry.Admit(
-                next.query(), next.decision(), null, Claims.of(FRA, carried * 1000L), null, null, null));
+                next.query(), next.decision(), null, Claims.of(FRA, carried * 1000L), null, null, null, null));
         assertThat(outcome).isInstanceOf(admitted ? Outcome.Found.class : Outcome.Refused.class);
         assertThat(cells.reservedCores(FRA)).isEqualTo(60);
     }

@@ -30,11 +30,12 @@ public record FixedCurve(double level, double usdWeight, boolean hasThreshold) i
     }
 
     private static double height(double fill) {
-        return Math.exp(GROWTH * (fill - USUAL_FILL)) + Math.exp(GROWTH_AT_TOP * (fill - 1));
+        return StrictMath.exp(GROWTH * (fill - USUAL_FILL)) + StrictMath.exp(GROWTH_AT_TOP * (fill - 1));
     }
 
     private static double areaUpTo(double fill) {
-        return Math.exp(GROWTH * (fill - USUAL_FILL)) / GROWTH + Math.exp(GROWTH_AT_TOP * (fill - 1)) / GROWTH_AT_TOP;
+        return StrictMath.exp(GROWTH * (fill - USUAL_FILL)) / GROWTH
+                + StrictMath.exp(GROWTH_AT_TOP * (fill - 1)) / GROWTH_AT_TOP;
     }
 
     private record Area(double scale, double usdWeight, AvailableCapacity room, boolean empty) implements Costs {

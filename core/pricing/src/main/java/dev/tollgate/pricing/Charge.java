@@ -44,13 +44,13 @@ record Charge(Levels levels, AvailableCapacity room, double rentS, double wallS,
     }
 
     static double height(double growth, double fill) {
-        return Math.exp(growth * (fill - 1));
+        return StrictMath.exp(growth * (fill - 1));
     }
 
     /** Most queries are small, and for them three terms of the series spare a second exponential. */
     private static double area(double growth, double fill, double share) {
         double rise = growth * share;
-        double stretch = rise < 0.01 ? 1 + rise * (1 / 2.0 + rise / 6) : (Math.exp(rise) - 1) / rise;
+        double stretch = rise < 0.01 ? 1 + rise * (1 / 2.0 + rise / 6) : (StrictMath.exp(rise) - 1) / rise;
         return height(growth, fill) * share * stretch;
     }
 }

@@ -120,7 +120,7 @@ public final class LearnedPricing implements Pricing, Tariff {
         double multiple = usualValue.multiple(value);
         double perS = multiple / rentS(expectedS(query));
         Double needed = rejection.valueNeeded();
-        double nearness = needed == null || needed <= value ? 1 : Math.pow(value / needed, tuning.marginWeight());
+        double nearness = needed == null || needed <= value ? 1 : StrictMath.pow(value / needed, tuning.marginWeight());
         double blame = multiple * nearness / rejection.blockedBy().size();
         for (Decision.Blocker blocker : rejection.blockedBy()) {
             int resource = estate.resourceIndex(blocker.resource());
@@ -190,7 +190,7 @@ public final class LearnedPricing implements Pricing, Tariff {
     }
 
     private double rentS(double runsS) {
-        return Tuning.REFERENCE_S * Math.pow(runsS / Tuning.REFERENCE_S, tuning.rentTaper());
+        return Tuning.REFERENCE_S * StrictMath.pow(runsS / Tuning.REFERENCE_S, tuning.rentTaper());
     }
 
     private Charge charge(AvailableCapacity room, double rentS, double wallS) {

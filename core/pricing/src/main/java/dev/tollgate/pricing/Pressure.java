@@ -79,7 +79,7 @@ final class Pressure {
     private double[] keptAfter(double seconds) {
         double[] kept = new double[SIGNALS];
         for (Signal signal : Signal.values()) {
-            kept[signal.place] = Math.exp(-seconds / signal.memoryS(tuning));
+            kept[signal.place] = StrictMath.exp(-seconds / signal.memoryS(tuning));
         }
         return kept;
     }

@@ -22,8 +22,8 @@ final class RunTimes {
 
     private record Kind(String tenant, int timeClass, int sizeClass) {
         static Kind of(Query query) {
-            return new Kind(query.tenant(), (int) Math.round(CLASSES_PER_E * Math.log(query.durationS())), (int)
-                    Math.log1p(query.cores()));
+            return new Kind(query.tenant(), (int) Math.round(CLASSES_PER_E * StrictMath.log(query.durationS())), (int)
+                    StrictMath.log1p(query.cores()));
         }
 
         static Kind anyOf(Query query) {
@@ -60,7 +60,7 @@ final class RunTimes {
 
     /** Changes nothing, so planners may call it side by side. */
     double expectedS(Query query) {
-        double tenantRatio = Math.exp(mean(Kind.anyOf(query), 0));
+        double tenantRatio = StrictMath.exp(mean(Kind.anyOf(query), 0));
         return query.durationS() * mean(Kind.of(query), tenantRatio);
     }
 
@@ -95,7 +95,7 @@ final class RunTimes {
         // One run can at most double what is expected of its kind.
         double cappedS = Math.min(realS, tuning.runMemoryQueries() * expectedS(query));
         add(Kind.of(query), cappedS / query.durationS());
-        add(Kind.anyOf(query), Math.log(cappedS / query.durationS()));
+        add(Kind.anyOf(query), StrictMath.log(cappedS / query.durationS()));
     }
 
     private double mean(Kind kind, double prior) {

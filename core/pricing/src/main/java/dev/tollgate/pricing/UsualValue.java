@@ -40,7 +40,7 @@ final class UsualValue {
     void add(double value) {
         if (value > 0) {
             queries = Math.min(tuning.valueMemoryQueries(), queries + 1);
-            usual = Math.max(LEAST, usual * Math.pow(multiple(Math.max(LEAST, value)), 1 / (queries + 1)));
+            usual = Math.max(LEAST, usual * StrictMath.pow(multiple(Math.max(LEAST, value)), 1 / (queries + 1)));
             meanMultiple += (multiple(value) - meanMultiple) / (queries + 1);
         }
     }

@@ -45,6 +45,9 @@ interface Coordinator {
     /** Nothing is behind a table, or a name that the cluster lacks. */
     CompletableFuture<Behind> behind(String name);
 
+    /** As {@link #behind}, but nothing is behind a view either, so it may be broken. */
+    CompletableFuture<Behind> redirect(String name);
+
     /** Runs a query that needs nothing but a worker. Fails if that has not ended in a minute. */
     CompletableFuture<?> runTrivialQuery();
 }

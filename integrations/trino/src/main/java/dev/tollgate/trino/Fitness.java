@@ -41,10 +41,13 @@ record Fitness(Statement statement, StatementNames names, Residency residency, F
     private CompletableFuture<String> objection(String site) {
         SiteWatch watch = watches.apply(site);
         List<CompletableFuture<?>> checks = new ArrayList<>(List.of(watch.sight.require(statement.user())));
-        if (residency.anyRule() && statement.seesThroughViews()) {
+        if (residency.anyRule()) {
             for (String name : names.mayBeViews()) {
                 if (!name.equals(names.target()) || !statement.definesAView()) {
-                    checks.add(watch.coordinator.behind(name).thenAccept(behind -> check(site, name, behind)));
+                    CompletableFuture<Coordinator.Behind> found = statement.seesThroughViews()
+                            ? watch.coordinator.behind(name)
+                            : watch.coordinator.redirect(name);
+                    checks.add(found.thenAccept(behind -> check(site, name, behind)));
                 }
             }
         }

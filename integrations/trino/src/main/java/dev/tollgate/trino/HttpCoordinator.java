@@ -106,6 +106,11 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Behind> redirect(String name) {
+        return standard(probes.redirect(name));
+    }
+
+    @Override
     public CompletableFuture<?> runTrivialQuery() {
         return standard(probes.runTrivialQuery());
     }

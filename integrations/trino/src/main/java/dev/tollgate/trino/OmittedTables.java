@@ -71,6 +71,13 @@ final class OmittedTables {
     @Nullable
     String target;
 
+    /** A Hive table whose files a procedure takes, as {@code schema.table}, or {@code *} if it could be any. Its catalog is not named. */
+    @Nullable
+    String adopted;
+
+    /** The old and the new name of a renamed schema, without their catalog. Empty for any other statement. */
+    List<String> renamedSchema = List.of();
+
     private final Statement statement;
     private final List<String> tokens;
 
@@ -163,11 +170,14 @@ final class OmittedTables {
             return null;
         }
         List<String> procedure = parts(start + 1);
-        String catalog = inSession(procedure).get(0);
-        String arguments =
-                String.join(" ", tokens.subList(Math.min(tokens.size(), start + 2 * procedure.size()), tokens.size()));
-        Matcher table = SCHEMA_AND_TABLE.matcher(arguments);
-        return catalog + (table.lookingAt() ? "." + table.group(1) + "." + table.group(2) : ".*");
+        return inSession(procedure).get(0) + "." + tableInArguments(start + 2 * procedure.size());
+    }
+
+    /** {@code schema.table}, if the arguments that open there begin with those, and otherwise {@code *}. */
+    private String tableInArguments(int bracket) {
+        Matcher table = SCHEMA_AND_TABLE.matcher(
+                String.join(" ", tokens.subList(Math.min(tokens.size(), bracket), tokens.size())));
+        return table.lookingAt() ? table.group(1) + "." + table.group(2) : "*";
     }
 
     /** Every name that stands where a table could. It is for SQL that the gateway has not parsed. */
@@ -230,6 +240,7 @@ final class OmittedTables {
             case "update" -> writes(start + 1);
             case "insert", "merge", "delete" -> writes(start + 2);
             case "create", "refresh" -> findMade(start + 1);
+            case "call" -> findMigrated(start + 1);
             case "alter" -> {
                 findRenamed(at(start + 1).equals("materialized") ? start + 2 : start + 1);
                 findExecuted(start + 1);
@@ -248,13 +259,25 @@ final class OmittedTables {
         }
     }
 
+    private void findMigrated(int position) {
+        List<String> procedure = parts(position);
+        if (procedure.get(procedure.size() - 1).equals("migrate")) {
+            adopted = tableInArguments(position + 2 * procedure.size() - 1);
+            target = called();
+        }
+    }
+
     /** A procedure such as {@code add_files_from_table} names its source in strings. */
     private void findExecuted(int kind) {
         if (at(kind).equals("table") && after(kind + 1).equals("execute")) {
             writes(kind + 1);
             List<String> table = parts(kind + 1);
-            if (!UPKEEP.contains(name(kind + 1 + 2 * table.size()))) {
+            int procedure = kind + 1 + 2 * table.size();
+            if (!UPKEEP.contains(name(procedure))) {
                 copiedFrom = inSession(table).get(0) + ".*";
+            }
+            if (name(procedure).equals("add_files_from_table")) {
+                adopted = tableInArguments(procedure + 1);
             }
         }
     }
@@ -278,6 +301,9 @@ final class OmittedTables {
         all.addAll(to);
         target = String.join(".", all) + (schema ? ".*" : "");
         (schema ? schemas : certain).addAll(List.of(String.join(".", from), String.join(".", all)));
+        if (schema) {
+            renamedSchema = List.of(from.get(from.size() - 1), all.get(all.size() - 1));
+        }
     }
 
     private void findGranted() {

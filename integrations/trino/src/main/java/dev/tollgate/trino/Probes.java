@@ -61,8 +61,16 @@ final class Probes {
                                 : mayKill(failed, json(seen.ok()), user)));
     }
 
-    /** The gateway joins a name's parts with dots, which the parts may hold too. So each reading is tried. */
     Future<Behind> behind(String name) {
+        return eachReading(name, this::behindQuoted);
+    }
+
+    Future<Behind> redirect(String name) {
+        return eachReading(name, this::redirectQuoted);
+    }
+
+    /** The gateway joins a name's parts with dots, which the parts may hold too. So each reading is tried. */
+    private static Future<Behind> eachReading(String name, Function<String, Future<Behind>> probe) {
         List<String> parts = List.of(name.split("\\.", -1));
         if (parts.size() > MOST_NAME_PARTS) {
             return Future.failedFuture(new RoutingRefusal(name + " has too many dots."));
@@ -70,7 +78,7 @@ final class Probes {
         List<Future<Behind>> readings = new ArrayList<>();
         for (int schema = 1; schema < parts.size(); schema++) {
             for (int table = schema + 1; table < parts.size(); table++) {
-                readings.add(behindQuoted(Stream.of(
+                readings.add(probe.apply(Stream.of(
                                 parts.subList(0, schema),
                                 parts.subList(schema, table),
                                 parts.subList(table, parts.size()))
@@ -101,14 +109,35 @@ final class Probes {
 
     /** Trino says what kind a name is before it checks any right. A view's text lacks the schema that it was made in. */
     private Future<Behind> behindQuoted(String quoted) {
-        return run("SHOW CREATE VIEW " + quoted, Map.of(), PATIENCE)
+        return kindOf(quoted)
                 .compose(kind -> ABSENT.contains(kind.errorName())
                                 || (kind.errorName().equals("NOT_SUPPORTED")
                                         && kind.message().endsWith("' is a table, not a view"))
                         ? Future.succeededFuture(Behind.NOTHING)
-                        : run("SELECT 1 FROM " + quoted + " LIMIT 0", Map.of(), PATIENCE)
-                                .compose(read ->
-                                        referenced(read, kind.errorName().equals(OTHER_CONNECTORS))));
+                        : readNoRows(quoted, kind.errorName().equals(OTHER_CONNECTORS)));
+    }
+
+    /** A fault of the cluster or its metastore does not say what the name is. One about a view does. */
+    private Future<Behind> redirectQuoted(String quoted) {
+        return kindOf(quoted).compose(kind -> {
+            if (kind.errorName().equals(OTHER_CONNECTORS)) {
+                return readNoRows(quoted, true);
+            }
+            return kind.error.isMissingNode()
+                            || kind.error.path("errorType").asText().equals("USER_ERROR")
+                            || kind.errorName().contains("VIEW")
+                    ? Future.succeededFuture(Behind.NOTHING)
+                    : Future.failedFuture(new RoutingRefusal(kind.message()));
+        });
+    }
+
+    private Future<Outcome> kindOf(String quoted) {
+        return run("SHOW CREATE VIEW " + quoted, Map.of(), PATIENCE);
+    }
+
+    private Future<Behind> readNoRows(String quoted, boolean isTable) {
+        return run("SELECT 1 FROM " + quoted + " LIMIT 0", Map.of(), PATIENCE)
+                .compose(read -> referenced(read, isTable));
     }
 
     /** Trino's record lists no table function, so those are known only from the views' texts. */

@@ -63,6 +63,22 @@ record Residency(Catalog catalog, boolean anyRule) {
         }
     }
 
+    /** Trino's catalogs that have any {@code allowed_sites}. Any of them may share a metastore with any other. */
+    List<String> catalogsWithRules() {
+        return catalog.tables().stream()
+                .filter(table -> table.allowedSites() != null)
+                .map(table -> table.name().split("\\.", 2)[0])
+                .distinct()
+                .toList();
+    }
+
+    /** Whether an entry with {@code allowed_sites} names that schema, or a table of it. */
+    boolean hasRuleWithin(String schema) {
+        String prefix = Catalog.normal(schema) + ".";
+        return catalog.tables().stream()
+                .anyMatch(table -> table.allowedSites() != null && table.name().startsWith(prefix));
+    }
+
     private Stream<Catalog.Table> under(String name) {
         Stream<Catalog.Table> own = catalog.entries(name).stream();
         if (!name.endsWith("*")) {

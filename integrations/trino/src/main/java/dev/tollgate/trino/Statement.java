@@ -134,7 +134,7 @@ record Statement(
                 "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView|CreateSchema|Grant|Deny|Revoke");
     }
 
-    /** Whether it can show or copy the rows or statistics behind a view or a redirected name. A broken view can still be dropped. */
+    /** Whether it can show or copy the rows or statistics behind a view. A broken view can still be dropped. */
     boolean seesThroughViews() {
         return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView|Rename.*View|RenameTable");
     }

@@ -62,6 +62,13 @@ record StatementNames(
             (called.endsWith(".*") ? catalogs : confining).addAll(named(Stream.of(called)));
         }
         catalogs.addAll(named(Stream.ofNullable(omitted.copiedFrom)));
+        if (omitted.adopted != null) {
+            catalogs.addAll(inAnyCatalog(omitted.adopted, Residency.of(catalog)));
+        }
+        if (!omitted.renamedSchema.isEmpty()) {
+            confining.addAll(
+                    renamedWithIt(omitted.renamedSchema.get(0), omitted.renamedSchema.get(1), Residency.of(catalog)));
+        }
         String described = omitted.describedStatement();
         String prepared = described == null ? "" : statement.prepared(described);
         if (prepared != null && !prepared.isEmpty()) {
@@ -119,6 +126,28 @@ record StatementNames(
                     + ".");
         }
         return allowed;
+    }
+
+    private static List<String> inAnyCatalog(String table, Residency residency) {
+        return residency.catalogsWithRules().stream()
+                .map(each -> each + "." + table)
+                .toList();
+    }
+
+    /**
+     * A schema is renamed in every catalog on its metastore. Throws if that could free a table of any, and gives the
+     * prefixes of those that have rules for it.
+     */
+    private static List<String> renamedWithIt(String from, String to, Residency residency) {
+        List<String> prefixes = new ArrayList<>();
+        for (String each : residency.catalogsWithRules()) {
+            String old = each + "." + from;
+            residency.checkWrite(each + "." + to + ".*", List.of(old + ".*"));
+            if (residency.hasRuleWithin(old)) {
+                prefixes.add(old + ".*");
+            }
+        }
+        return prefixes;
     }
 
     /** The catalog would take it for the name without them, which is another table's. */

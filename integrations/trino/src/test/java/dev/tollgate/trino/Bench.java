@@ -102,6 +102,11 @@ final class Bench {
         }
 
         @Override
+        public CompletableFuture<Behind> redirect(String name) {
+            return redirects.containsKey(name) ? behind(name) : CompletableFuture.completedFuture(Behind.NOTHING);
+        }
+
+        @Override
         public CompletableFuture<?> runTrivialQuery() {
             return worker;
         }

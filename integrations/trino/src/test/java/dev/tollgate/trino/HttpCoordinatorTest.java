@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.testing.KnownBug;
 import dev.tollgate.trino.Coordinator.Listed;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
@@ -10,12 +11,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class HttpCoordinatorTest {
@@ -59,6 +62,44 @@ class HttpCoordinatorTest {
         Coordinator coordinator = referencing("""
                 {"catalog": "c", "schema": "s", "table": "v"}""");
         assertThatThrownBy(coordinator.behind("c.s.v")::join).hasMessageContaining("text of a view");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNSUPPORTED_TABLE_TYPE, EXTERNAL, ice.hr.pay",
+        "NOT_SUPPORTED, USER_ERROR, ''",
+        "PERMISSION_DENIED, USER_ERROR, ''",
+        "HIVE_VIEW_TRANSLATION_ERROR, EXTERNAL, ''"
+    })
+    void onlyAnotherConnectorsTableIsFollowedAsARedirect(String error, String type, String tables) throws IOException {
+        assertThat(String.join(
+                        " ",
+                        leadingToPay(error, type, "").redirect("c.s.t").join().tables()))
+                .isEqualTo(tables);
+    }
+
+    @Test
+    void aFaultIsNotTakenForNoRedirect() throws IOException {
+        Coordinator coordinator = leadingToPay("HIVE_METASTORE_ERROR", "EXTERNAL", "It is down");
+        assertThatThrownBy(coordinator.redirect("c.s.t")::join).hasMessageContaining("It is down");
+    }
+
+    @Test
+    @KnownBug("NEW82")
+    void whatATablesRowFilterReadsIsBehindIt() throws IOException {
+        Coordinator coordinator =
+                leadingToPay("NOT_SUPPORTED", "USER_ERROR", "Relation 'c.s.t' is a table, not a view");
+        assertThat(coordinator.behind("c.s.t").join().tables()).contains("ice.hr.pay");
+    }
+
+    /** The first statement fails so. Later ones finish, and their records list ice.hr.pay. */
+    private Coordinator leadingToPay(String error, String type, String message) throws IOException {
+        String failed = """
+                {"id": "q", "error": {"errorName": "%s", "errorType": "%s", "message": "%s"}}""".formatted(error, type, message);
+        String finished = """
+                {"id": "q", "referencedTables": [{"catalog": "ice", "schema": "hr", "table": "pay"}]}""";
+        AtomicBoolean asked = new AtomicBoolean();
+        return serving(request -> asked.getAndSet(true) ? finished : failed);
     }
 
     /** Every statement finishes at once, and its record lists these tables. */

@@ -91,6 +91,17 @@ class ResidencyTest {
             RenameTable         | ALTER TABLE us.r RENAME TO q                         | hive.us.r hive.us.q      | cannot tell what
             CreateView          | CREATE OR REPLACE VIEW scratch.secret AS VALUES 1    | hive.scratch.secret      | fra
             DropTable           | DROP TABLE unlisted.t                                | hive.unlisted.t          | does not say where
+            ShowCreate          | SHOW CREATE TABLE scratch.r                          | hive.scratch.r           | iad
+            AddColumn           | ALTER TABLE scratch.r ADD COLUMN z int               | hive.scratch.r           | iad
+            DropTable           | DROP TABLE scratch.r                                 | hive.scratch.r           | iad
+            DropTable           | DROP TABLE scratch.t                                 | hive.scratch.t           | fra
+            RenameSchema        | ALTER SCHEMA mixed RENAME TO web                     |                          | take ice.mixed.* outside
+            RenameSchema        | ALTER SCHEMA mixed RENAME TO us                      |                          | iad
+            RenameSchema        | ALTER SCHEMA scratch RENAME TO web                   |                          | fra
+            Call                | CALL ice.system.migrate('sales', 'pay')              |                          | take hive.sales.pay outside
+            Call                | CALL ice.system.migrate('us', 'p')                   |                          | iad
+            Call                | CALL lake.system.migrate(table_name => 'p', schema_name => 'us') |              | outside its allowed_sites
+            TableExecute        | ALTER TABLE ice.us.t EXECUTE add_files_from_table('sales', 'pay') |             | take hive.sales.pay outside
             """)
     void aStatementKeepsToTheAllowedSitesOfAllThatItTouches(String type, String sql, String tables, String outcome) {
         for (Bench.FakeCoordinator cluster : Set.of(bench.fra, bench.iad)) {

@@ -15,8 +15,11 @@ final class FileVersions {
 
     private static final int MOST_KEPT = 1024;
 
+    /** No read waits for a write there, so sums that were not the same {@code twice} may be of a half-written file. */
+    private record Summed(FileVersion version, boolean twice) {}
+
     /** By path, from the least recently used. */
-    private final Map<Path, FileVersion> summed = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Path, Summed> summed = new LinkedHashMap<>(16, 0.75f, true);
 
     /** With {@code mayBeOld}, its sums may be from an earlier request. A read then breaks at a block that has changed since. */
     FileVersion of(Path file, boolean mayBeOld) throws IOException, InterruptedException {
@@ -24,11 +27,12 @@ final class FileVersions {
         if (!isInMemory(file)) {
             return new FileVersion(stamps, null);
         }
-        FileVersion version = mayBeOld ? kept(file, stamps) : null;
-        if (version == null) {
-            version = new FileVersion(stamps, new BlockSums(file, stamps.size()));
-            keep(file, version);
+        Summed last = kept(file, stamps);
+        if (mayBeOld && last != null && last.twice) {
+            return last.version;
         }
+        FileVersion version = new FileVersion(stamps, new BlockSums(file, stamps.size()));
+        keep(file, new Summed(version, last != null && last.version.etag().equals(version.etag())));
         return version;
     }
 
@@ -40,18 +44,18 @@ final class FileVersions {
         }
     }
 
-    private synchronized @Nullable FileVersion kept(Path file, FileStamps stamps) {
-        FileVersion version = summed.get(file);
-        return version != null
-                        && version.stamps().equals(stamps)
-                        && version.sums() != null
-                        && !version.sums().isOutdated()
-                ? version
+    private synchronized @Nullable Summed kept(Path file, FileStamps stamps) {
+        Summed last = summed.get(file);
+        return last != null
+                        && last.version.stamps().equals(stamps)
+                        && last.version.sums() != null
+                        && !last.version.sums().isOutdated()
+                ? last
                 : null;
     }
 
-    private synchronized void keep(Path file, FileVersion version) {
-        summed.put(file, version);
+    private synchronized void keep(Path file, Summed sums) {
+        summed.put(file, sums);
         if (summed.size() > MOST_KEPT) {
             summed.remove(summed.keySet().iterator().next());
         }

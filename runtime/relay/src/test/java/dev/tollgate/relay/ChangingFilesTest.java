@@ -155,6 +155,21 @@ class ChangingFilesTest {
         }
     }
 
+    /** As in one long write, the footer changes after the head, and the stamps do not. */
+    @ParameterizedTest
+    @ValueSource(strings = {"d", "memory"})
+    void theHeadOfAFinishedFileDoesNotMatchAFooterReadHalfway(String folder) throws Exception {
+        ByteBuffer mapped = map(folder, "halfway", new byte[200_000]).put(0, (byte) 1);
+        String file = "fast/inputs/0/files/" + folder + "/halfway";
+        String tag = rig.get("c", file, "Range", "bytes=-1")
+                .headers()
+                .firstValue("ETag")
+                .orElseThrow();
+        mapped.put(199_999, (byte) 1);
+        assertThat(rig.get("c", file, "Range", "bytes=0-0", "If-Match", tag).statusCode())
+                .isEqualTo(412);
+    }
+
     /** All its pages are dirty. */
     private static ByteBuffer map(String folder, String name, byte[] bytes) throws IOException {
         try (FileChannel file = FileChannel.open(

@@ -8,6 +8,7 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.OperatorOverride;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -155,6 +156,55 @@ class RestoreTest {
 
             cell.awaitAgreement();
         }
+    }
+
+    /** The backup's log begins just after its checkpoint. */
+    @Test
+    @KnownBug("NEW95")
+    void aCellGrowsAgainFromTheBackupOfARefilledReplica() throws Exception {
+        try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            cell.admitUntilPurged(1, 0);
+            cell.admitUntilPurged(2, 0);
+            cell.stop(0);
+            cell.empty(0);
+            for (int replica = 0; replica < 5; replica++) {
+                cell.ownTuning.put(replica, TestCell.PLAIN);
+            }
+            cell.start(0);
+            backUp(cell, 5);
+            cell.grow();
+
+            restoreAll(cell, 5, 0);
+            cell.leader();
+
+            assertSoonReady(cell.get(3));
+            assertSoonReady(cell.get(4));
+        }
+    }
+
+    @Test
+    @KnownBug("NEW99")
+    void oneOverrideIsEnoughWhileTwoWaitForTheThird() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("kept", 1);
+            cell.awaitAgreement();
+            cell.stopAll();
+            cell.start(0, 1);
+            cell.awaitObstacle(0, "must hear from");
+            cell.awaitObstacle(1, "must hear from");
+
+            OperatorOverride.order(DataFolder.existing(cell.folder(0)), Duration.ofSeconds(30));
+
+            assertSoonReady(cell.get(1));
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    private static void assertSoonReady(Replica replica) {
+        long deadline = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+        TestCell.awaitTrue(() -> replica.obstacle() == null || System.nanoTime() - deadline > 0);
+        assertThat(replica.obstacle()).as("what a replica still waits for").isNull();
     }
 
     private void backUp(TestCell cell, int copies) throws IOException {

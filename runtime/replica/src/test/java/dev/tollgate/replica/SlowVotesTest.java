@@ -2,8 +2,12 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.testing.KnownBug;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.junit.jupiter.api.Test;
@@ -30,6 +34,27 @@ class SlowVotesTest {
             assertThat(cell.leader()).isNotEqualTo(leader);
             cell.admit("after", 1);
             cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    @Test
+    @KnownBug("NEW86")
+    void theyHandTheLeadBackInOneElection() throws Exception {
+        RaftTuning eager = new RaftTuning(32 << 20, 6, Duration.ofSeconds(2), 16 << 20);
+        try (TestCell cell = new TestCell(root, 3, eager, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.decideWithout(List.of(0), "without");
+            long term = cell.get(cell.leader()).committed().term();
+            slowDownVotes(cell.get(1));
+            slowDownVotes(cell.get(2));
+
+            cell.cutOff(List.of());
+
+            TestCell.awaitTrue(() -> cell.get(0).committed().term() > term);
+            assertThat(cell.get(0).committed().term() - term)
+                    .as("the terms that a hand-back took")
+                    .isEqualTo(1);
+            assertThat(cell.leader()).isZero();
         }
     }
 

@@ -25,7 +25,7 @@ final class CurrentTrust extends X509ExtendedTrustManager {
         callers = expected;
     }
 
-    /** All that can change for a caller whose chain has been verified. */
+    /** All that is asked of a caller, but for its chain. */
     void checkWelcome(X509Certificate caller) throws CertificateException {
         latest.get().revoked().check(caller);
         callers.check(caller);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class Mesh<T> {
 
     private record Line(String address, Lane lane) {}
 
-    private static final long CHECK_CALLERS_MS = 1000;
+    private static final long CHECK_CERTIFICATES_MS = 1000;
     private static final long REDIAL_MS = 100;
     private static final long LONGEST_REDIAL_MS = 1000;
 
@@ -121,7 +122,7 @@ public final class Mesh<T> {
         Context loop = loops.next();
         Connection<T> connection = new Connection<>(loop, address, type, receiver);
         loop.runOnContext(ignored -> client.connect(Address.parse(address).socketAddress())
-                .onComplete(connection::open, fault -> connection.close(fault.toString())));
+                .onComplete(socket -> open(connection, socket, false), fault -> connection.close(fault.toString())));
         return connection;
     }
 
@@ -129,23 +130,29 @@ public final class Mesh<T> {
         VertxInternals.readOnceInATurn(socket);
         Connection<T> connection =
                 new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver);
-        connection.open(socket);
+        open(connection, socket, true);
+    }
+
+    private void open(Connection<T> connection, NetSocket socket, boolean accepted) {
         if (tls != null) {
             try {
-                closeOnceUnwelcome(connection, tls, (X509Certificate)
-                        socket.peerCertificates().get(0));
+                X509Certificate[] chain = socket.peerCertificates().stream()
+                        .map(X509Certificate.class::cast)
+                        .toArray(X509Certificate[]::new);
+                closeOnceUnwelcome(connection, tls.welcomeOf(chain, accepted));
             } catch (SSLPeerUnverifiedException anonymous) {
                 connection.close(anonymous.toString());
             }
         }
+        connection.open(socket);
     }
 
     /** At once too, since a resumed session is not verified again. */
-    private void closeOnceUnwelcome(Connection<T> connection, Tls trust, X509Certificate caller) {
-        if (!trust.stillWelcomes(caller)) {
-            connection.close("its certificate is revoked, or no peer's");
+    private void closeOnceUnwelcome(Connection<T> connection, BooleanSupplier welcome) {
+        if (!welcome.getAsBoolean()) {
+            connection.close("its certificate is revoked, or no trusted authority's, or no peer's");
         } else if (!connection.closed()) {
-            loops.vertx().setTimer(CHECK_CALLERS_MS, timer -> closeOnceUnwelcome(connection, trust, caller));
+            loops.vertx().setTimer(CHECK_CERTIFICATES_MS, timer -> closeOnceUnwelcome(connection, welcome));
         }
     }
 }

@@ -22,6 +22,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -63,14 +65,36 @@ public final class Tls implements AutoCloseable {
         });
     }
 
-    /** Whether a caller that was let in would be let in now, as far as revocations and peers go. */
-    boolean stillWelcomes(X509Certificate caller) {
-        try {
-            trustManager.checkWelcome(caller);
-            return true;
-        } catch (CertificateException unwelcome) {
-            return false;
-        }
+    /**
+     * Tells, each time it is asked, whether the other end of an open connection would still be accepted. Its chain is
+     * verified once for each version of the files.
+     */
+    BooleanSupplier welcomeOf(X509Certificate[] chain, boolean caller) {
+        AtomicReference<Authorities> asked = new AtomicReference<>();
+        return () -> {
+            Material now = material.get();
+            try {
+                if (caller) {
+                    trustManager.checkWelcome(chain[0]);
+                } else {
+                    now.revoked().check(chain[0]);
+                }
+                if (!now.authorities().equals(asked.get())) {
+                    checkChain(now.authorities(), chain);
+                    asked.set(now.authorities());
+                }
+                return true;
+            } catch (CertificateException unwelcome) {
+                return false;
+            }
+        };
+    }
+
+    /** Every node's certificate is also a client's, so this serves for both ends. */
+    private static void checkChain(Authorities authorities, X509Certificate[] chain) throws CertificateException {
+        authorities
+                .judgeOf(chain)
+                .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
     }
 
     /** A node by whose date its own certificate has expired would refuse its peers' too, and take them for dead. */
@@ -144,9 +168,7 @@ public final class Tls implements AutoCloseable {
         checkDate(material);
         checkPair(material);
         // Peers would refuse it, so a half-finished replacement must not take effect.
-        material.authorities()
-                .judgeOf(material.chain())
-                .checkClientTrusted(material.chain(), material.key().getAlgorithm());
+        checkChain(material.authorities(), material.chain());
         return material;
     }
 

@@ -255,7 +255,7 @@ final class Estate {
                 .sum();
     }
 
-    private String url(String role, String site) throws IOException {
+    String url(String role, String site) throws IOException {
         return nodes(role, site).get(0).get("url").asText();
     }
 

@@ -2,7 +2,9 @@ package dev.tollgate.sparktrial;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 
@@ -64,7 +66,12 @@ public final class Main {
             case "scheduling" -> new Scheduling(new Trial(processes, checks, 100, 0)).run();
             case "stages" -> {
                 Trial trial = new Trial(processes, checks, 100, 0);
-                new Stages(trial, trial.untimed(FaultyFileSystem.SETTINGS)).run(false);
+                Cable cable = new Cable(trial.estate.url("agent", Lake.HOME));
+                Map<String, String> settings = new HashMap<>(FaultyFileSystem.SETTINGS);
+                settings.put("spark.tollgate.url", cable.url());
+                Stages stages = new Stages(trial, trial.untimed(settings));
+                stages.run(false);
+                stages.runOutages(cable);
             }
             case "leases" -> {
                 Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);

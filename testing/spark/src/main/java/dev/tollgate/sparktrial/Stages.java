@@ -3,6 +3,7 @@ package dev.tollgate.sparktrial;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -15,8 +16,8 @@ record Stages(Trial trial, Analyst analyst) {
     private static final String COUNT = "SELECT count(*)" + AT_SIN;
     private static final String OTHER_TENANT = "other";
 
-    /** The 10 s for which Tollgate may be out of reach, and some for a busy machine. The stage's own wait is longer. */
-    private static final int MOST_OUTAGE_S = 18;
+    /** The 10 s for which Tollgate may be out of reach, the second between two probes, and half of one to report it. */
+    private static final double MOST_OUTAGE_S = 11.5;
 
     private static final int BRIEF_OUTAGE_S = 6;
 
@@ -32,9 +33,19 @@ record Stages(Trial trial, Analyst analyst) {
         overBudgetBeforeItBegins();
         if (!shortForm) {
             quotaIsTakenHalfway();
-            brieflyDownBetweenStages();
-            downBetweenStages();
         }
+        analyst.rows("RESET spark.tollgate.maxWaitSeconds");
+    }
+
+    /** The analyst reaches Tollgate by that cable. */
+    void runOutages(Cable cable) throws Exception {
+        analyst.rows("SET spark.tollgate.maxWaitSeconds = 0");
+        brieflyDownBetweenStages("Tollgate is briefly frozen", () -> trial.estate.freeze("replica|agent", ".*"));
+        brieflyDownBetweenStages("Tollgate is briefly cut off", () -> {
+            trial.checks.that(cable.cut() > 0, "no connection was broken");
+            return cable::mend;
+        });
+        downBetweenStages();
         analyst.rows("RESET spark.tollgate.maxWaitSeconds");
     }
 
@@ -65,14 +76,15 @@ record Stages(Trial trial, Analyst analyst) {
         check(running.join(), COUNT);
     }
 
-    private void brieflyDownBetweenStages() throws Exception {
+    private void brieflyDownBetweenStages(String label, Callable<AutoCloseable> outage) throws Exception {
         String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
-        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("Tollgate is briefly down between two stages");
-        try (AutoCloseable frozen = trial.estate.freeze("replica|agent", ".*")) {
+        CompletableFuture<Analyst.Reply> running = keptFromItsLastStage(label);
+        try (AutoCloseable down = outage.call()) {
             TimeUnit.SECONDS.sleep(BRIEF_OUTAGE_S);
         }
         trial.estate.tollgate("cancel", other);
-        check(running.join(), COUNT);
+        List<String> causes = check(running.join(), COUNT).causes();
+        trial.checks.that(causes.equals(List.of("completed", "completed")), "its stages were released as " + causes);
     }
 
     private void downBetweenStages() throws Exception {
@@ -82,16 +94,20 @@ record Stages(Trial trial, Analyst analyst) {
         trial.estate.kill("replica|agent", ".*");
         long downNanos = System.nanoTime();
         String error = running.join().error();
-        long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - downNanos);
-        System.out.printf("%n== %s%n   after %d s: %s%n", label, seconds, error);
+        double seconds = (System.nanoTime() - downNanos) / 1e9;
+        System.out.printf("%n== %s%n   after %.1f s: %s%n", label, seconds, error);
         trial.checks.that(error.contains("Tollgate cannot be reached"), "it did not fail for that");
         trial.checks.that(seconds >= 8 && seconds <= MOST_OUTAGE_S, "it did not fail after about 10 s");
         trial.estate.tollgate("up");
         trial.estate.tollgate("cancel", other);
         finishes("the same statement, once Tollgate is back", COUNT);
+        Bill bill = trial.estate.bill(label);
+        System.out.println("   the failed statement's releases: " + bill.causes());
+        trial.checks.that(bill.isEachReleasedOnce(), "the failed statement did not release each reservation once");
+        // Its last stage may be admitted before the client withdraws it, but must not be left to expire.
         trial.checks.that(
-                trial.estate.bill(label).isEachReleasedOnce(),
-                "the failed statement did not release each reservation once");
+                List.of(List.of("completed"), List.of("completed", "cancelled")).contains(bill.causes()),
+                "those are not the right causes");
     }
 
     private CompletableFuture<Analyst.Reply> keptFromItsLastStage(String label) throws Exception {

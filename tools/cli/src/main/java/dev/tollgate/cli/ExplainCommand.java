@@ -41,7 +41,7 @@ final class ExplainCommand extends ClientCommand {
     int execute() throws IOException {
         Query query = QueryFile.looksLikeOne(subject) ? Documents.read(Path.of(subject), Query.class) : null;
         try (TollgateClient client = connect()) {
-            TollgateClient.Lookup found = client.blocking().get(query == null ? subject : query.id());
+            TollgateClient.Lookup found = Onlooker.read(client, query == null ? subject : query.id());
             if (query == null && found.record() == null) {
                 complain(Wording.undecided(subject, found));
                 return 1;

@@ -1,6 +1,5 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.Figures;
@@ -35,15 +34,15 @@ final class StatusCommand extends ClientCommand {
     @Override
     int execute() throws IOException {
         ids.forEach(QueryFile::refuseInPlaceOfId);
-        try (BlockingClient client = connect().blocking()) {
+        try (TollgateClient client = connect()) {
             if (ids.isEmpty()) {
-                CapacityView view = client.capacity();
+                CapacityView view = client.blocking().capacity();
                 print(json, view, describe(view));
                 return view.cells().stream().allMatch(cell -> cell.reachable() || cell.fenced()) ? 0 : 1;
             }
             boolean allKnown = true;
             for (String id : ids) {
-                allKnown &= show(id, client.get(id));
+                allKnown &= show(id, Onlooker.read(client, id));
             }
             return allKnown ? 0 : 1;
         }

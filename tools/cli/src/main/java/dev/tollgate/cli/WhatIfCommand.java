@@ -122,6 +122,12 @@ final class WhatIfCommand implements Callable<Integer> {
         if (after.equals(before)) {
             Progress.say("The edits give what the estate has already.");
         }
+        long stricter = editedCatalog == null ? 0 : after.stricterQueries(lines);
+        if (stricter > 0) {
+            Progress.say(("%,d queries keep their own allowed_sites, which are stricter than the edited catalog's."
+                            + " To lift a catalog's rule, give as --catalog the one that the trace was made with.")
+                    .formatted(stricter));
+        }
         Map<String, ReportScenario> scenarios = new LinkedHashMap<>(Map.of("edited", after));
         scenarios.put(AS_IT_IS, before);
         List<Recording.Run> runs = comparison.record(scenarios, ReplayObserver.NONE);

@@ -1,12 +1,14 @@
 package dev.tollgate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.TollgateException;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
@@ -201,6 +203,32 @@ class ClientCommandsIT {
         assertThat(id).matches("sent\\..+@b");
         assertThat(tollgate("status", id, "other").expect(1)).contains(id + " was admitted at a", "other is not known");
         assertThat(tollgate("status").expect(0)).contains("1 of 1 cells answer", "100 cores", "a>b");
+    }
+
+    @Test
+    void lookingAtAnAbandonedWaiterDoesNotAdmitIt() throws Exception {
+        Query whole = Json.STRICT.readValue("""
+                {"id": "whole@c", "duration_s": 60, "lease_s": 600, "compute_sites": ["c"],
+                 "inputs": [{"sites": ["c"], "gb": 0, "cores": 100}]}
+                """, Query.class);
+        assertThat(client.submit(whole).held()).isTrue();
+        try (TollgateClient caller = TollgateClient.connect(ClientOptions.of(url))) {
+            Query gone = whole.withId("gone+1@c").withMaxWaitS(600);
+            assertThatThrownBy(() -> BlockingClient.await(
+                            caller.request("PUT", "/v1/queries/gone%2B1@c?timeout_s=2", gone, JsonNode.class)))
+                    .isInstanceOfSatisfying(
+                            TollgateException.class,
+                            pending -> assertThat(pending.status()).isEqualTo(202));
+        }
+        // By the end of this wait, the leader has given up on that caller.
+        assertThat(client.submit(whole.withId("later@c").withMaxWaitS(6)).held())
+                .isFalse();
+        client.cancel("whole@c");
+        assertThat(tollgate("explain", "gone+1@c").expect(1)).contains("is waiting");
+        assertThat(tollgate("status", "gone+1@c").expect(0)).contains("is waiting");
+        Poll.await(Duration.ofSeconds(30), () -> client.get("gone+1@c").record() != null);
+        assertThat(state("gone+1@c")).isEqualTo(Lease.State.HELD);
+        client.cancel("gone+1@c");
     }
 
     private static Launch startStubborn(String id, int leaseS) throws Exception {

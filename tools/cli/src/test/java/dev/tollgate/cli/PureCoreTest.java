@@ -81,6 +81,22 @@ class PureCoreTest {
         PURE.check(core);
     }
 
+    /** Java lets the last digit of these vary with the machine, and one digit of a price soon changes a decision. */
+    @Test
+    void replaysUseStrictMathWhereMathMayVary() {
+        String varying = "java\\.lang\\.Math\\.(exp|expm1|log|log10|log1p|pow|cbrt|hypot|a?(sin|cos|tan)[h2]?)\\(.*";
+        noClasses()
+                .that(resideInAnyPackage(CORE)
+                        .or(resideInAnyPackage("dev.tollgate.replay..", "dev.tollgate.analysis..")))
+                .should()
+                .accessTargetWhere(describe(
+                        "it may vary",
+                        access -> access.getTarget().getFullName().matches(varying)))
+                .check(new ClassFileImporter()
+                        .withImportOption(new ImportOption.DoNotIncludeTests())
+                        .importPackages("dev.tollgate"));
+    }
+
     @ParameterizedTest
     @MethodSource("plantedFaults")
     void theRuleCatches(Class<?> planted) {

@@ -141,6 +141,36 @@ class TrueFiguresTest {
         assertThat(whatIf("--servers=a=11").hasNonNull("traces_per_month")).isFalse();
     }
 
+    @Test
+    void adviceTakesTwoNightsForTwoDays() throws IOException {
+        write("", 20, index -> line(index, index / 10 * DAY_S + index % 10 * 20, TRANSFER));
+        // The copy would save $10 a night, and cost $14.
+        JsonNode advice = advise(catalog("{name: t, sites: [a], gb: 10, days: 1, gb_per_day: 140}"));
+        assertThat(advice.at("/today/usd_per_month").asDouble()).isCloseTo(300, within(0.5));
+        assertThat(advice.get("copies")).isEmpty();
+    }
+
+    @Test
+    void anEditedCatalogAddsAndLiftsAResidencyRule() throws IOException {
+        Path open = Files.move(catalog("{name: t, sites: [a], gb: 10}"), folder.resolve("open.yaml"));
+        Path confined = catalog("{name: t, sites: [a], gb: 10, allowed_sites: [a]}");
+        write("", 3, index -> line(index, 20 * index, TRANSFER));
+        assertThat(admittedBeforeAndAfter(open, confined)).containsExactly(3, 0);
+
+        String ruled = TRANSFER.replace("\"gb\"", "\"allowed_sites\": [\"a\"], \"gb\"");
+        write("", 3, index -> line(index, 20 * index, ruled));
+        assertThat(admittedBeforeAndAfter(confined, open)).containsExactly(0, 3);
+        assertThat(admittedBeforeAndAfter(open, open)).as("a query's own rule").containsExactly(0, 0);
+    }
+
+    private List<Integer> admittedBeforeAndAfter(Path catalog, Path edited) throws IOException {
+        JsonNode runs =
+                whatIf("--catalog=" + catalog, "--edited-catalog=" + edited).get("runs");
+        return List.of(
+                runs.at("/1/summary/admitted").asInt(),
+                runs.at("/0/summary/admitted").asInt());
+    }
+
     private void write(String tenants, int queries, IntFunction<String> line) throws IOException {
         Files.writeString(folder.resolve("topology.yaml"), """
                 sites:

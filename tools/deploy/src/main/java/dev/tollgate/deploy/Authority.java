@@ -9,19 +9,26 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -29,9 +36,11 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMKeyPair;
@@ -82,11 +91,33 @@ public final class Authority {
             Authority authority = new Authority(candidate, key);
             if (authority.issued(sign(
                     draft(candidate.getSubject(), commonName("trial"), newKeys(), Instant.now(), NODE_LIFE), key))) {
+                authority.checkIsAccepted(certificates);
                 return authority;
             }
         }
         throw new InvalidInputException(
                 "", keyFile + " is the key of no certificate in " + certificates + ". Append its certificate.");
+    }
+
+    /** Judges a trial certificate as a node judges its own, so that no good one is replaced by one that is refused. */
+    private void checkIsAccepted(Path certificates) throws IOException, GeneralSecurityException {
+        JcaX509CertificateConverter converter = new JcaX509CertificateConverter();
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        trusted.setCertificateEntry("authority", converter.getCertificate(certificate));
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(trusted);
+        X509Certificate[] trial = {
+            converter.getCertificate(certify("trial", List.of("trial"), newKeys(), Instant.now()))
+        };
+        try {
+            ((X509TrustManager) trust.getTrustManagers()[0]).checkClientTrusted(trial, "EC");
+        } catch (CertificateException refused) {
+            throw new InvalidInputException(
+                    "",
+                    "No node would accept what " + certificate.getSubject() + " in " + certificates + " signs ("
+                            + refused.getMessage() + "). Give an authority that may sign certificates.");
+        }
     }
 
     private boolean issued(X509CertificateHolder other) throws GeneralSecurityException {
@@ -118,6 +149,11 @@ public final class Authority {
 
     Identity issue(String node, Collection<String> hosts, Instant now) throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();
+        return identity(certify(node, hosts, keys, now), keys.getPrivate());
+    }
+
+    private X509CertificateHolder certify(String node, Collection<String> hosts, KeyPair keys, Instant now)
+            throws IOException, GeneralSecurityException {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         GeneralNames names =
                 new GeneralNames(hosts.stream().map(Authority::alternativeName).toArray(GeneralName[]::new));
@@ -126,12 +162,22 @@ public final class Authority {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                 .addExtension(Extension.subjectAlternativeName, false, names)
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        new JcaX509ExtensionUtils()
-                                .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
-        return identity(sign(draft, key), keys.getPrivate());
+                .addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier());
+        return sign(draft, key);
+    }
+
+    /** A chain is built by the identifier that the authority gives itself, which need not be any hash of its key. */
+    private AuthorityKeyIdentifier keyIdentifier() throws GeneralSecurityException {
+        SubjectKeyIdentifier own = SubjectKeyIdentifier.fromExtensions(certificate.getExtensions());
+        return own == null
+                ? new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo())
+                : new AuthorityKeyIdentifier(own.getKeyIdentifier());
+    }
+
+    private boolean isNamedBy(X509CertificateHolder other) throws GeneralSecurityException {
+        AuthorityKeyIdentifier named = AuthorityKeyIdentifier.fromExtensions(other.getExtensions());
+        return named == null
+                || Arrays.equals(named.getKeyIdentifierOctets(), keyIdentifier().getKeyIdentifierOctets());
     }
 
     /** Whether this authority issued the certificate, for all these hosts, and half of its life is still to come. */
@@ -140,6 +186,7 @@ public final class Authority {
                 readPem(issued, X509CertificateHolder.class).get(0);
         GeneralNames names = GeneralNames.fromExtensions(holder.getExtensions(), Extension.subjectAlternativeName);
         return issued(holder)
+                && isNamedBy(holder)
                 && holder.isValidOn(Date.from(Instant.now().plus(NODE_LIFE.dividedBy(2))))
                 && hosts.stream().map(Authority::alternativeName).allMatch(List.of(names.getNames())::contains);
     }

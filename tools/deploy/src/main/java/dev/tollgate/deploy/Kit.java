@@ -284,10 +284,14 @@ public final class Kit {
         }
     }
 
-    /** For a node whose certificate was deleted along with its key, only the name and the date are left to go by. */
+    /** Where a certificate that must be revoked was deleted, only the name and the date are left to go by. */
     private void revokeVanished(Deployment before, Deployment after) throws IOException {
         for (Seat seat : before.seats()) {
-            if (hasVanished(seat.name(), folderOf(seat))) {
+            boolean stays = after.seats().stream()
+                    .anyMatch(other ->
+                            other.name().equals(seat.name()) && other.host().equals(seat.host()));
+            if (hasVanished(seat.name(), folderOf(seat))
+                    || (!stays && Files.notExists(folderOf(seat).resolve(seat.name() + ".pem")))) {
                 revokeAllOf(seat.name());
                 // That covers what an interrupted run has issued for the node's new host, so it is issued again.
                 for (Seat successor : after.seats()) {

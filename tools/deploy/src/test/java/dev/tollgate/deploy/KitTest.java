@@ -26,21 +26,32 @@ import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -336,6 +347,48 @@ class KitTest {
     }
 
     @Test
+    void anAuthorityMayIdentifyItsKeyInAnyWay() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        // The second has the same name and key, so only the identifier shows that the certificates must be replaced.
+        for (String identifier : List.of("one", "another")) {
+            bringAuthority(keys, identifier, true);
+            assertThat(write("a", "b", "c").changedHosts()).hasSize(5);
+            new Tls(config(seat).security()).close();
+            assertThat(write("a", "b", "c").changedHosts()).isEmpty();
+        }
+    }
+
+    @Test
+    void anAuthorityThatNodesWouldRefuseReplacesNoCertificate() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        bringAuthority(KeyPairGenerator.getInstance("EC").generateKeyPair(), "one", false);
+        assertThatThrownBy(() -> write("a", "b", "c")).hasMessageContaining("No node would accept");
+        new Tls(config(seat).security()).close();
+    }
+
+    private void bringAuthority(KeyPair keys, String identifier, boolean maySign) throws Exception {
+        X500Name name = new X500Name("CN=Brought");
+        Date from = Date.from(Instant.now().minus(Duration.ofDays(2)));
+        Date until = Date.from(Instant.now().plus(Duration.ofDays(3650)));
+        byte[] certificate = new JcaX509v3CertificateBuilder(name, BigInteger.ONE, from, until, name, keys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(maySign))
+                .addExtension(
+                        Extension.subjectKeyIdentifier, false, new SubjectKeyIdentifier(identifier.getBytes(UTF_8)))
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+                .getEncoded();
+        Files.writeString(out.resolve("authority.pem"), pem("CERTIFICATE", certificate));
+        Files.writeString(
+                out.resolve("authority.key"),
+                pem("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    }
+
+    private static String pem(String kind, byte[] bytes) {
+        return "-----BEGIN " + kind + "-----\n" + Base64.getMimeEncoder().encodeToString(bytes) + "\n-----END " + kind
+                + "-----\n";
+    }
+
+    @Test
     void theCertificatesOfARemovedNodeAndOfALostKeyAreRefused() throws Exception {
         Seat seat = write("a", "b", "c").toStart().get(0);
         X509Certificate[] removed = chain("192.0.2.1/b-agent-1");
@@ -418,6 +471,18 @@ class KitTest {
         Seat seat = write("a", "b", "c").toStart().get(0);
         issueLost("c-agent-1", "2001:db8::1");
         Folders.delete(out.resolve("hosts/2001:db8::1"));
+        sites.put("c", List.of("192.0.2.9"));
+
+        write("a", "b", "c");
+
+        assertOnlyLostIsRevoked(seat, "192.0.2.9/c-agent-1");
+    }
+
+    @Test
+    void soIsThatOfAReplacedHostWhichWasDeletedWithoutItsKey() throws Exception {
+        Seat seat = write("a", "b", "c").toStart().get(0);
+        issueLost("c-agent-1", "2001:db8::1");
+        Files.delete(out.resolve("hosts/2001:db8::1/c-agent-1.pem"));
         sites.put("c", List.of("192.0.2.9"));
 
         write("a", "b", "c");

@@ -14,6 +14,7 @@ public final class Attendance {
     private static final long AFTER_HANGING_UP = Timeline.SECOND;
 
     private final long leaseLength;
+    private long askedAt;
     private long leftAt = Timeline.NEVER;
     private long usualPause;
     private long expectedBy = Timeline.NEVER;
@@ -22,9 +23,14 @@ public final class Attendance {
         this.leaseLength = leaseLength;
     }
 
-    /** A pause is forgotten by halves, since a poll may be several requests. */
+    /**
+     * A pause fades with time, since a poll may be any number of requests. Half of it outlasts a poll as long as itself, or
+     * one request of any length, and {@link #left} allows twice what remains.
+     */
     public void asked(long now) {
-        usualPause = Math.max(usualPause / 2, leftAt == Timeline.NEVER ? 0 : now - leftAt);
+        long faded = usualPause - Math.min(now - askedAt, usualPause) / 2;
+        usualPause = Math.max(faded, leftAt == Timeline.NEVER ? 0 : now - leftAt);
+        askedAt = now;
         leftAt = Timeline.NEVER;
         expectedBy = Timeline.NEVER;
     }

@@ -103,6 +103,8 @@ public final class Leader {
             queries.resume(resume, reply);
         } else if (request instanceof Request.ReadQuery read) {
             queries.readUndecided(read.id(), reply);
+        } else if (request instanceof Request.Get get && Boolean.TRUE.equals(get.peek())) {
+            queries.act(new Entry.Read(get.id()), get.id(), reply);
         } else if (request instanceof Request.Get get) {
             queries.read(get.id(), reply);
         } else if (request instanceof Request.Cancel cancel) {

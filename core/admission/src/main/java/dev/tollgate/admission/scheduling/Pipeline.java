@@ -186,6 +186,7 @@ public final class Pipeline implements Booking.Listener {
         // A proof from an earlier plan serves again, if it will stay young enough for as long as securing may take.
         long provenSince = Math.max(attempt.arrivedAt, time.now() + TimeoutPolicy.SECURING_TIME - ProofOfLife.MAX_AGE);
         Claims carried = takeovers.carried(attempt.query, plan);
+        boolean levelTwo = states.estate().hasLevel(FeatureLevel.TWO);
         Booking booking = new Booking(
                 attempt,
                 new Entry.Admit(
@@ -195,7 +196,8 @@ public final class Pipeline implements Booking.Listener {
                         carried,
                         takeovers.paid(attempt.query, admission.placement()),
                         plan.shrinks() ? true : null,
-                        states.estate().hasLevel(FeatureLevel.TWO) ? attempt.expectedS : null),
+                        levelTwo ? attempt.expectedS : null,
+                        (levelTwo && attempt.query.replaces() != null && attempt.mayWait()) ? true : null),
                 takeovers.onTop(attempt.query, plan, carried),
                 provenSince,
                 states.estate());

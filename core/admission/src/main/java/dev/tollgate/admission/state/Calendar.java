@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The date that goes on this leader's batches, by which bills and reports fall into days. It is the last one in the log,
- * carried on with the monotonic clock, until most of the sites that answer say otherwise, and at least two. Each site has
- * one vote, and this machine none of its own, since it may run one of their agents. Its date is used while it agrees with
- * the sites. To agree with the log is not enough: it may have put that date there, and could gain again at each election.
+ * carried on with the monotonic clock, until most of the sites say otherwise, and at least two. Each site has one vote,
+ * and this machine none of its own, since it may run one of their agents. Its date is used while it agrees with the
+ * sites. To agree with the log is not enough: it may have put that date there, and could gain again at each election.
  */
 public final class Calendar {
     /** Any two cells then agree within the minute that budgets assume. */
@@ -51,6 +51,10 @@ public final class Calendar {
     private long leastOwnMs;
 
     private long mostOwnMs;
+
+    /** The machine's own offset when most sites last settled the date. Null if they have not since an election or a pause. */
+    private @Nullable Long ownWhenSettledMs;
+
     private long latestMs;
     private long readAtMs;
     private long patientUntil;
@@ -127,6 +131,7 @@ public final class Calendar {
         patientUntil = time.now() + PATIENCE;
         known = false;
         backed = false;
+        ownWhenSettledMs = null;
         bySite.clear();
     }
 
@@ -151,15 +156,38 @@ public final class Calendar {
         Collections.sort(votes);
         long earlier = votes.get((votes.size() - 1) / 2);
         long later = votes.get(votes.size() / 2);
-        long chosenMs = chosenOf(earlier, later);
-        long backers = votes.stream().filter(vote -> agree(vote, chosenMs)).count();
-        known |= time.now() >= patientUntil || votes.size() >= all || 2 * backers > all;
-        if (known) {
+        long medianMs = chosenOf(earlier, later);
+        long backers = votes.stream().filter(vote -> agree(vote, medianMs)).count();
+        boolean settled = votes.size() >= all || 2 * backers > all;
+        known |= time.now() >= patientUntil || settled;
+        if (settled) {
+            ownWhenSettledMs = ownMs;
+        }
+        backed = settled || agree(medianMs, offsetMs) || mayFollowAFew(medianMs, ownMs);
+        // Of two dates after the log's the earlier is taken, as in a tie.
+        long chosenMs = settled || agree(medianMs, offsetMs) || agree(medianMs, ownMs) || ownMs < offsetMs
+                ? medianMs
+                : Math.min(medianMs, ownMs);
+        if (known && backed) {
             offsetMs = chosenMs;
             // Either middle vote may be the right one, unless it is far from the chosen date.
             leastOwnMs = (agree(later, chosenMs) ? later : chosenMs) - MOST_OWN_ERROR_MS;
             mostOwnMs = (agree(earlier, chosenMs) ? earlier : chosenMs) + MOST_OWN_ERROR_MS;
         }
+    }
+
+    /**
+     * Whether a minority may move the date. The nearest sites answer first, stay in reach through a cut, and may share a
+     * fault. So they move it only forward, and only if this machine too has reason to find it old.
+     */
+    private boolean mayFollowAFew(long theirsMs, long ownMs) {
+        if (theirsMs < offsetMs) {
+            return false;
+        }
+        if (ownWhenSettledMs != null) {
+            return agree(ownMs, theirsMs) && !agree(ownMs, ownWhenSettledMs);
+        }
+        return agree(ownMs, offsetMs) ? agree(ownMs, theirsMs) : time.now() >= patientUntil;
     }
 
     /**

@@ -32,8 +32,8 @@ final class RunningQueries {
      */
     record Forecast(long at, double cost) {}
 
-    /** A tenant's queries on one resource. */
-    private record Use(String tenant, int resource) {}
+    /** A tenant's queries on one resource, by its name, since a move changes its index. */
+    private record Use(String tenant, String resource) {}
 
     private static final class Work {
         double coreS;
@@ -122,7 +122,8 @@ final class RunningQueries {
 
     private void count(Running query, int sign) {
         for (int resource : query.claims.resources()) {
-            Use use = new Use(query.tenant, resource);
+            Use use =
+                    new Use(query.tenant, states.estate().charter().resources().get(resource));
             Work work = works.computeIfAbsent(use, absent -> new Work());
             work.coreS += sign * query.work;
             work.queries += sign;
@@ -137,7 +138,7 @@ final class RunningQueries {
         double running = 0;
         if (attempt.lastSetback != null) {
             for (Decision.Blocker blocker : attempt.lastSetback.blockedBy()) {
-                Work work = works.get(new Use(attempt.query.tenant(), states.named(blocker.resource()).index));
+                Work work = works.get(new Use(attempt.query.tenant(), blocker.resource()));
                 running = work == null ? running : Math.max(running, work.coreS);
             }
         }

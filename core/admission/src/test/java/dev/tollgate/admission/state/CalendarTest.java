@@ -61,6 +61,33 @@ class CalendarTest {
         assertThat(calendar.dateMs()).isEqualTo(dateMs(expected));
     }
 
+    /** Two of six sites are wrong and answer first. The others answer after that many seconds, and are later cut off. */
+    @ParameterizedTest
+    @CsvSource({"48, 0, 0", "-72, 0, 0", "48, 0, 3", "-72, 0, 3", "48, 48, 0", "-72, -72, 3"})
+    void theNearestSitesDoNotMoveTheDate(int wrong, int own, int lateS) {
+        Calendar calendar = new Calendar(TODAY_MS, time, () -> 6);
+        calendar.read(dateMs(own));
+        for (int second = 0; second < 30; second++) {
+            int answering = second >= lateS && second < 10 ? 6 : 2;
+            for (int site = 0; site < answering; site++) {
+                calendar.heard(site, dateMs(site < 2 ? wrong : 0));
+                calendar.read(dateMs(own));
+                assertThat(calendar.dateMs()).as("in second %d", second).isEqualTo(dateMs(0));
+            }
+            pass(calendar, 1, own);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 48", "0, -96", "48, 0"})
+    void afterAnOutageAFewSitesMoveItOnButNotPastThisMachine(int theirs, int own) {
+        Calendar calendar = new Calendar(dateMs(-72), time, () -> 6);
+        calendar.heard(0, dateMs(theirs));
+        calendar.heard(1, dateMs(theirs));
+        pass(calendar, 1, own);
+        assertThat(calendar.dateMs()).isEqualTo(dateMs(0));
+    }
+
     @Test
     void aMachineCannotCreepAwayInSmallSteps() {
         Calendar calendar = new Calendar(TODAY_MS, time, () -> 2);

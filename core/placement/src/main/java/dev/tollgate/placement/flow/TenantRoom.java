@@ -47,7 +47,8 @@ final class TenantRoom {
     private @Nullable Flow tolled(FlowDemand demand, AvailableCapacity room, Costs costs, double costPerKbps) {
         Flow found = null;
         for (int step = TOLLS - 2; step >= -1; step--) {
-            Flow flow = fitting(demand, room, new Toll(network, costs, costPerKbps * Math.pow(TOLL_GROWTH, step)));
+            Flow flow =
+                    fitting(demand, room, new Toll(network, costs, costPerKbps * StrictMath.pow(TOLL_GROWTH, step)));
             if (flow == null || !holds(flow.parts(), room)) {
                 break;
             }

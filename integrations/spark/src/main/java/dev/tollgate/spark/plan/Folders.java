@@ -11,9 +11,12 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.GlobExpander;
 import org.apache.hadoop.fs.GlobPattern;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
 
 /** Every folder that may be read or written, as a driver at {@code home} sees them. */
 public record Folders(List<Folder> all, String home) {
@@ -140,14 +143,32 @@ public record Folders(List<Folder> all, String home) {
         return all.stream().filter(folder -> path.startsWith(folder.path())).findFirst();
     }
 
+    /** Whether one of them begins here. */
+    boolean isFolder(Path path) {
+        String normal = Folder.normal(path);
+        return all.stream().anyMatch(folder -> folder.path().equals(normal));
+    }
+
     /** Empty folders prove nothing, since Spark makes one for each partition that is added to a table. */
-    private static boolean hasFiles(Folder folder, Configuration conf) {
+    private boolean hasFiles(Folder folder, Configuration conf) {
         Path path = new Path(folder.path());
         try {
-            return path.getFileSystem(conf).listFiles(path, true).hasNext();
+            return hasOwnFiles(path.getFileSystem(conf), path);
         } catch (IOException unseen) {
             return false;
         }
+    }
+
+    /** Those of an inner folder prove nothing either, since it is mounted by itself. */
+    private boolean hasOwnFiles(FileSystem files, Path path) throws IOException {
+        RemoteIterator<LocatedFileStatus> entries = files.listLocatedStatus(path);
+        while (entries.hasNext()) {
+            LocatedFileStatus entry = entries.next();
+            if (entry.isFile() || (!isFolder(entry.getPath()) && hasOwnFiles(files, entry.getPath()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static PlacementException unknown(Path path) {

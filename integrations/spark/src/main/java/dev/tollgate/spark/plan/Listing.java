@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
@@ -120,8 +121,11 @@ public final class Listing {
                 .filter(folder -> !listed.contains(folder.path()))
                 .toList()));
         if (!unlisted.isEmpty()) {
+            Set<String> missing = unlisted.stream().map(Folder::normal).collect(Collectors.toSet());
             files(listNow(unlisted))
                     .filter(file -> file.getLen() > 0)
+                    .filter(file ->
+                            withParents(Stream.of(file.getPath())).stream().anyMatch(missing::contains))
                     .findFirst()
                     .ifPresent(file -> {
                         throw stale(file.getPath());
@@ -193,12 +197,13 @@ public final class Listing {
         return Folder.normal(path).startsWith(folder.path()) ? path : new Path(folder.path());
     }
 
-    private static Set<String> withParents(Stream<Path> files) {
+    /** Up to each file's innermost folder, since it says nothing of those around that. */
+    private Set<String> withParents(Stream<Path> files) {
         Set<String> all = new HashSet<>();
         files.forEach(file -> {
             Path path = file;
             while (path != null && all.add(Folder.normal(path))) {
-                path = path.getParent();
+                path = folders.isFolder(path) ? null : path.getParent();
             }
         });
         return all;

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.PlanExpression;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.RebalancePartitions;
@@ -64,7 +65,7 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
             String home = statement.application.settings.home();
             HomeLease lease = statement.reserveFor(result);
             while (true) {
-                int tasks = keepsLayout() ? Integer.MAX_VALUE : lease.cores;
+                int tasks = keepsLayout(query.plan()) ? Integer.MAX_VALUE : lease.cores;
                 try {
                     return lease.run(() -> withRows(
                                     write, new PinnedRdd<>(statement.rdd(result), pins.pin(home, tasks)))
@@ -94,9 +95,13 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
 
     /**
      * Whether the query may have chosen its partitions or their order, so that each needs a file of its own. Otherwise they
-     * are joined, as adaptive execution would join them.
+     * are joined, as adaptive execution would join them. An order with a subquery is kept too, since a new sort would have
+     * that admitted only after the command has deleted.
      */
-    private boolean keepsLayout() {
+    private boolean keepsLayout(SparkPlan plan) {
+        if (plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance))) {
+            return true;
+        }
         LogicalPlan query = insert.query() instanceof WriteFiles files ? files.child() : insert.query();
         LogicalPlan rows = query instanceof Sort sort && !sort.global() ? sort.child() : query;
         return rows.exists(step -> step instanceof Sort
@@ -127,7 +132,7 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
     }
 
     private SparkPlan placed(SparkPlan plan, Seq<SortOrder> order) {
-        if (keepsLayout()) {
+        if (keepsLayout(plan)) {
             return PlacedExec.of(plan);
         }
         SparkPlan placed = PlacedExec.regrouped(plan instanceof SortExec sort && !sort.global() ? sort.child() : plan);

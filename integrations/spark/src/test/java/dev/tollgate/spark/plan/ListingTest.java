@@ -168,6 +168,38 @@ class ListingTest {
         assertThat(scanned(early)).isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @CsvSource({"t, 4", "t/o=*/day=*, 4", "t/*/day=1, 2", "t/*/*/*.csv, 4"})
+    void anInnerFolderDoesNotVouchForTheOneAroundIt(String paths, int files) throws IOException {
+        nestFraInSin();
+        Dataset<Row> early = whileUnmounted(() -> {
+            Dataset<Row> rows = read(paths);
+            assertThatThrownBy(() -> scanned(rows)).hasMessageContaining("sees nothing in");
+            return rows;
+        });
+        assertThatThrownBy(() -> scanned(early)).hasMessageContaining("Make the view or DataFrame again");
+        assertThat(scanned(read(paths))).isEqualTo(files);
+        assertThat(scanned(read(paths).where("id > 0"))).isEqualTo(files);
+    }
+
+    @Test
+    void anOuterFolderMayBeLeftOutOrMarkedEmpty() throws IOException {
+        nestFraInSin();
+        assertThat(scanned(read("t").where("o = 'fra'"))).isEqualTo(2);
+
+        Files.createFile(lake.resolve("t/_SUCCESS"));
+        assertThat(whileUnmounted(() -> scanned(read("t")))).isEqualTo(2);
+        assertThat(whileUnmounted(() -> scanned(read("t/*")))).isEqualTo(2);
+    }
+
+    private void nestFraInSin() {
+        folders = new Folders(
+                List.of(
+                        new Folder("sin", "file:" + lake + "/t/", List.of("sin"), null, false),
+                        new Folder("fra", "file:" + lake + "/t/o=fra/", List.of("fra"), null, false)),
+                "fra");
+    }
+
     private void useFoldersThatAreNoPartitions() throws IOException {
         Files.move(lake.resolve("t/o=fra"), lake.resolve("t/fra"));
         shard = Files.move(shard, lake.resolve("t/sin"));

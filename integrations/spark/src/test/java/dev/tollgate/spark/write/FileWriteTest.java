@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One task writes twelve partitions of one row each, for which Spark plans no sort. */
 class FileWriteTest {
@@ -57,7 +58,32 @@ class FileWriteTest {
         }
     }
 
+    /** Outside the placed plan, it would be admitted only after the old files had been deleted. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM range(0, 10, 1, 1) SORT BY abs(id - (SELECT max(id) FROM range(8))), id",
+                "SELECT /*+ MERGE(a) */ a.id FROM range(10) a JOIN range(10) b"
+                        + " ON a.id + (SELECT max(id) FROM range(8)) = b.id"
+            })
+    void aSubqueryInTheRowsOrderRunsBeforeTheWrite(String query) {
+        spark.sql("DROP TABLE IF EXISTS t");
+        spark.sql("CREATE TABLE t (id BIGINT) USING csv");
+        SparkPlan write = placed("INSERT OVERWRITE t " + query);
+
+        assertThat(Plans.nodes(write).filter(step -> !(step instanceof PlacedExec)))
+                .allMatch(step -> step.subqueries().isEmpty());
+        assertThat(queryOf(write).subqueriesAll().isEmpty()).isFalse();
+    }
+
     private static void writeInOneTask(String sql) {
+        SparkPlan write = placed(sql);
+        FileWrite.withRows(
+                        write, queryOf(write).execute().toJavaRDD().coalesce(1).rdd())
+                .executeCollect();
+    }
+
+    private static SparkPlan placed(String sql) {
         var state = spark.sessionState();
         var planned = (DataWritingCommandExec)
                 state.executePlan(Failable.get(() -> state.sqlParser().parsePlan(sql)), CommandExecutionMode.SKIP())
@@ -65,12 +91,14 @@ class FileWriteTest {
         FileWrite guard = new FileWrite(
                 (InsertIntoHadoopFsRelationCommand) planned.cmd(),
                 new Destinations(spark, new Folders(List.of(), "fra")));
-        SparkPlan write = Plans.mapChildren(planned, guard::placed);
+        return Plans.mapChildren(planned, guard::placed);
+    }
+
+    private static SparkPlan queryOf(SparkPlan write) {
         var query = (PlacedExec) Plans.nodes(write)
                 .filter(PlacedExec.class::isInstance)
                 .findFirst()
                 .orElseThrow();
-        FileWrite.withRows(write, query.plan().execute().toJavaRDD().coalesce(1).rdd())
-                .executeCollect();
+        return query.plan();
     }
 }

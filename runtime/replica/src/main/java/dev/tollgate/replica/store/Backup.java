@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -31,7 +32,11 @@ public final class Backup {
         try {
             freeze(source, frozen, ATTEMPTS);
             Files.createDirectories(requireNonNull(draft.getParent()));
-            for (Path entry : Folders.walk(frozen.root())) {
+            // It will hold every tenant's queries.
+            Files.createDirectory(
+                    draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            List<Path> entries = Folders.walk(frozen.root());
+            for (Path entry : entries.subList(1, entries.size())) {
                 Files.copy(entry, draft.resolve(frozen.root().relativize(entry)));
             }
             DataFolder copy = new DataFolder(draft, source.identity());

@@ -70,7 +70,7 @@ public final class OtherSites {
         int cell = estate.cellIndex(data.identity().cell());
         Set<String> bequeathed = estate.moves().stream()
                 .filter(move -> fenced.test(move.formerOwner()))
-                .map(move -> estate.resource(move.to()).name())
+                .map(move -> estate.resource(estate.successor(move.to())).name())
                 .collect(Collectors.toSet());
         IntPredicate notOwn =
                 site -> estate.cellOfSite(site) != cell || estate.site(site).state() == Site.State.RETIRED;

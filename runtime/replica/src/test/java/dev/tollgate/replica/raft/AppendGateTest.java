@@ -130,6 +130,14 @@ class AppendGateTest {
     }
 
     @Test
+    void aRefusalDoesNotWaitForAnEarlierSync() throws Exception {
+        append(1, 1, 6, 6);
+
+        assertThat(append(1, 1, 20, 20).get().getResult())
+                .isEqualTo(AppendEntriesReplyProto.AppendResult.INCONSISTENCY);
+    }
+
+    @Test
     void aHeartbeatAcknowledgesNothing() throws Exception {
         append(1, 1, 6, 6);
 

@@ -47,6 +47,18 @@ class OtherSitesTest {
     }
 
     @Test
+    void norOnceItHasMovedAgain() throws IOException {
+        ClusterConfig first = new Amendment(founding, List.of("us"))
+                .assign("ap", new Assignment(true, List.of("c", "d"), List.of(), null, null));
+        ClusterConfig second = new Amendment(first, List.of("us"))
+                .assign("eu", new Assignment(false, List.of("c", "d"), List.of(), null, null));
+
+        open(founding).follow(new Estate(second), cell -> cell == 1);
+
+        assertThat(open(founding).names()).contains(new OtherSites.Names(Set.of(), Set.of("d")));
+    }
+
+    @Test
     void replayingTheLogDoesNotTakeThemBack() throws IOException {
         open(founding).follow(new Estate(movedToEu()), cell -> false);
 

@@ -62,7 +62,7 @@ final class QueryEndpoints {
     List<Endpoint> endpoints() {
         return List.of(
                 endpoint("PUT", "/v1/queries/{id}", this::submit),
-                endpoint("GET", "/v1/queries/{id}", exchange -> runBare(exchange, GET)),
+                endpoint("GET", "/v1/queries/{id}", this::read).taking("peek"),
                 endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
                 endpoint("POST", "/v1/queries/{id}/resume", this::resume),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
@@ -78,6 +78,10 @@ final class QueryEndpoints {
 
     /** Responds exactly once, on any thread. */
     void run(Op op, Caller caller, Deadline deadline, Consumer<Response> done) {
+        run(op, false, caller, deadline, done);
+    }
+
+    private void run(Op op, boolean peek, Caller caller, Deadline deadline, Consumer<Response> done) {
         long startNanos = System.nanoTime();
         Consumer<Response> counted = response -> {
             metrics.countOp(op.op(), response, System.nanoTime() - startNanos);
@@ -92,7 +96,7 @@ final class QueryEndpoints {
         }
         Runnable ask = () -> askHome(
                 op.id(),
-                request,
+                peek ? new Request.Get(op.id(), true) : request,
                 deadline,
                 request instanceof Request.Submit submit && caller.tenantIsImplied(submit.query())
                         ? first -> retryWithoutTenant(first, submit, deadline, counted)
@@ -137,6 +141,21 @@ final class QueryEndpoints {
         run(exchange, new Op(SUBMIT, id, query(exchange.body(), id), null, null));
     }
 
+    private void read(HttpExchange exchange) {
+        exchange.checkNoBody();
+        String peek = exchange.text("peek");
+        if (peek != null && !peek.equals("true") && !peek.equals("false")) {
+            throw new InvalidInputException("peek", "has the wrong form. Give true or false.");
+        }
+        Op op = new Op(GET, exchange.variable(), null, null, null);
+        run(
+                op,
+                "true".equals(peek),
+                exchange.caller(),
+                exchange.deadline(),
+                response -> exchange.visit().respond(response, false));
+    }
+
     private void runBare(HttpExchange exchange, dev.tollgate.model.Exchange.Op kind) {
         exchange.checkNoBody();
         run(exchange, new Op(kind, exchange.variable(), null, null, null));
@@ -175,7 +194,11 @@ final class QueryEndpoints {
                 exchange.body(),
                 exchange.caller().ownId("quote" + cluster.estate().suffixOf(cluster.nearestCell())));
         Request request = new Request.Quote(exchange.caller().claim(query));
-        askHome(query.id(), request, exchange.deadline(), exchange::respond);
+        askHome(
+                query.id(),
+                request,
+                exchange.deadline(),
+                response -> exchange.visit().respond(response, false));
     }
 
     private void run(HttpExchange exchange, Op op) {

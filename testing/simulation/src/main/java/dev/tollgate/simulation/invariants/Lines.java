@@ -28,6 +28,9 @@ final class Lines implements Invariant.Bookkeeper {
     /** A request about one of these may come from a holder that has not heard of the latest, or from another holder. */
     private final Set<String> replacedOrResumed = new HashSet<>();
 
+    /** Replacements that could wait, and later ones of their lines. A request about one may be a poll. */
+    private final Set<String> polled = new HashSet<>();
+
     boolean isKept(String id) {
         return kept.containsKey(id);
     }
@@ -59,6 +62,10 @@ final class Lines implements Invariant.Bookkeeper {
                     && applied.outcomes().get(place) instanceof Outcome.Found found
                     && found.first()) {
                 admit(cell, admit.query(), applied);
+                if (admit.mayBePolled() != null
+                        || roomOf(admit.query().id()).stream().anyMatch(polled::contains)) {
+                    polled.add(admit.query().id());
+                }
             } else if (entry instanceof Entry.Resume resume) {
                 replacedOrResumed.add(resume.id());
             } else if (entry instanceof Entry.Renew renew) {
@@ -90,7 +97,7 @@ final class Lines implements Invariant.Bookkeeper {
     }
 
     private void heardOf(String id) {
-        if (!replacedOrResumed.contains(id)) {
+        if (!replacedOrResumed.contains(id) && !polled.contains(id)) {
             roomOf(id).forEach(kept::remove);
         }
     }

@@ -16,7 +16,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Writes up the chosen copies and their trials as {@link Advice}. */
-record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, double spanS, double usdWeight) {
+record AdviceFindings(
+        Graph graph, Catalog catalog, List<TraceLine> trace, double spanS, double usdWeight, double diskGb) {
     private static final double MONTH_DAYS = 30;
     private static final MathContext DIGITS = new MathContext(4);
     private static final int NAMES_SHOWN = 5;
@@ -26,11 +27,23 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
 
     Advice advice(List<Chosen> chosen, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
-        if (loss(fitted) >= loss(today) && catalog.copies().isEmpty()) {
-            notes.add("No copy was found that fits the disk and gains more than it costs.");
-            return advice(List.of(), today, today, today, notes);
+        List<Copy> unsized = Copying.unsized(catalog);
+        boolean afresh = unsized.size() == catalog.copies().size();
+        if (!unsized.isEmpty()) {
+            notes.add(
+                    "The copies of tables with no gb_per_day stay as they are. Their disk and upkeep are not counted.");
         }
-        if (loss(predicted) >= loss(today) && catalog.copies().isEmpty()) {
+        if (afresh && loss(fitted) >= loss(today)) {
+            notes.add("No copy was found that fits the disk and gains more than it costs.");
+            return advice(List.of(), unsized, today, today, today, notes);
+        }
+        if (isWorse(fitted, today)) {
+            if (todaysCopiesFit()) {
+                notes.add("No copies were found that do better than the catalog's, so those stay as they are.");
+                return advice(List.of(), catalog.copies(), today, today, today, notes);
+            }
+            notes.add("The advice does worse than the catalog's copies, which take more disk than --disk-gb.");
+        } else if (afresh ? loss(predicted) >= loss(today) : isWorse(predicted, today)) {
             notes.add("The gain did not hold on traffic that the copies were not chosen for. Use a longer trace.");
         }
         long refusals = predicted.summary.queries() - predicted.summary.admitted();
@@ -38,21 +51,47 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
             notes.add(
                     "The predicted refusals rest on only " + refusals + " queries. A longer trace would firm them up.");
         }
-        return advice(chosen, today, fitted, predicted, notes);
+        return advice(chosen, unsized, today, fitted, predicted, notes);
+    }
+
+    /** A copy that has no route seems to need no upkeep, so then a higher bill alone shows nothing. */
+    private boolean isWorse(CopiesTrial trial, CopiesTrial today) {
+        boolean upkeepIsKnown = catalog.copies().stream()
+                .noneMatch(copy -> copy.route().isEmpty() && Copying.gbPerDay(catalog, copy) > 0);
+        return loss(trial) > loss(today) && (upkeepIsKnown || trial.refusedValue > today.refusedValue);
+    }
+
+    private boolean todaysCopiesFit() {
+        return diskGbBySite(catalog).values().stream().allMatch(gb -> gb <= diskGb);
+    }
+
+    private static Map<String, Double> diskGbBySite(Catalog tables) {
+        Map<String, Double> disks = new TreeMap<>();
+        tables.copies()
+                .forEach(copy -> disks.merge(copy.site(), copy.days() * Copying.gbPerDay(tables, copy), Double::sum));
+        return disks;
     }
 
     private Advice advice(
-            List<Chosen> chosen, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted, List<String> notes) {
+            List<Chosen> chosen,
+            List<Copy> kept,
+            CopiesTrial today,
+            CopiesTrial fitted,
+            CopiesTrial predicted,
+            List<String> notes) {
         double gain = chosen.stream().mapToDouble(Chosen::gain).sum();
         List<Advice.Entry> entries = new ArrayList<>();
-        Map<String, Double> disks = new TreeMap<>();
         for (Chosen one : chosen) {
             Copy copy = one.copy();
-            Advice.Effect effect = effect(one, one.gain() / gain, today, fitted, predicted);
+            Advice.Effect effect = effect(copy, fillRoute(one), one.gain() / gain, today, fitted, predicted);
             entries.add(new Advice.Entry(copy.table(), copy.site(), copy.days(), copy.route(), effect));
-            disks.merge(copy.site(), copy.days() * one.dataset().gbPerDay, Double::sum);
         }
-        Catalog advised = catalog.withCopies(chosen.stream().map(Chosen::copy).toList());
+        for (Copy copy : kept) {
+            Advice.Effect effect = effect(copy, List.of(), 0, today, fitted, predicted);
+            entries.add(new Advice.Entry(copy.table(), copy.site(), copy.days(), copy.route(), effect));
+        }
+        Catalog advised =
+                catalog.withCopies(entries.stream().map(Advice.Entry::copy).toList());
         Map<String, Double> feeds = Copying.gbPerDayByLink(graph.estate, advised);
         feeds.replaceAll((link, gbPerDay) -> rounded(Copying.gbps(gbPerDay)));
         List<Copy> dropped = catalog.copies().stream()
@@ -64,28 +103,35 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
                 outcome(today),
                 outcome(predicted),
                 outcome(fitted),
-                disks,
+                diskGbBySite(advised),
                 feeds,
                 trace.size(),
                 spanS,
                 notes);
     }
 
-    private Advice.Effect effect(
-            Chosen chosen, double share, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
-        Copy copy = chosen.copy();
+    private List<String> fillRoute(Chosen chosen) {
         Dataset dataset = chosen.dataset();
-        double fillGb =
-                Math.max(0, copy.days() - Copying.daysAt(catalog, copy.table(), copy.site())) * dataset.gbPerDay;
-        List<String> fillRoute = graph.cheapestRoute(dataset.entry.sites(), copy.site(), dataset.allowedSites);
+        return graph.cheapestRoute(dataset.entry.sites(), chosen.copy().site(), dataset.allowedSites);
+    }
+
+    private Advice.Effect effect(
+            Copy copy,
+            List<String> fillRoute,
+            double share,
+            CopiesTrial today,
+            CopiesTrial fitted,
+            CopiesTrial predicted) {
+        double gbPerDay = Copying.gbPerDay(catalog, copy);
+        double fillGb = Math.max(0, copy.days() - Copying.daysAt(catalog, copy.table(), copy.site())) * gbPerDay;
         return new Advice.Effect(
                 rounded(100 * share),
                 rounded(share * perDay(today.refusedValue - predicted.refusedValue)),
                 rounded(share * MONTH_DAYS * perDay(today.summary.usd() - predicted.summary.usd())),
                 rounded(perDay(fitted.gbRead(copy.table(), copy.site()))),
-                copy.days() * dataset.gbPerDay,
-                rounded(Copying.gbps(dataset.gbPerDay)),
-                rounded(MONTH_DAYS * dataset.gbPerDay * Copying.usdPerGb(graph.estate, copy.route())),
+                copy.days() * gbPerDay,
+                rounded(Copying.gbps(gbPerDay)),
+                rounded(MONTH_DAYS * gbPerDay * Copying.usdPerGb(graph.estate, copy.route())),
                 fillRoute,
                 fillGb,
                 rounded(fillGb * Copying.usdPerGb(graph.estate, fillRoute)));
@@ -129,7 +175,7 @@ record AdviceFindings(Graph graph, Catalog catalog, List<TraceLine> trace, doubl
                     .formatted(spanS));
         }
         if (!unsized.isEmpty()) {
-            notes.add("These tables have no gb_per_day in the catalog, and so get no copy: " + some(unsized));
+            notes.add("These tables have no gb_per_day in the catalog, and so get no new copy: " + some(unsized));
         }
         if (!endless.isEmpty()) {
             notes.add("These tables have no days in the catalog, and so get no whole copy: " + some(endless));

@@ -60,7 +60,7 @@ public final class Advisor {
         trace = excerpt.lines().stream()
                 .map(line -> Copying.applyTo(line, catalog))
                 .toList();
-        spanS = excerpt.spanS();
+        spanS = excerpt.cycleS();
         usdWeight = 1 / options.policy().start(graph.estate, 0).usdPerValue();
     }
 
@@ -96,7 +96,7 @@ public final class Advisor {
                 .parallel()
                 .map(this::trial)
                 .toList();
-        return new AdviceFindings(graph, catalog, trace, spanS, usdWeight)
+        return new AdviceFindings(graph, catalog, trace, spanS, usdWeight, diskGb)
                 .advice(chosen, rounds.get(0), checks.get(0), checks.get(1));
     }
 
@@ -153,6 +153,7 @@ public final class Advisor {
     }
 
     private Catalog with(List<Chosen> chosen) {
-        return catalog.withCopies(chosen.stream().map(Chosen::copy).toList());
+        return catalog.withCopies(Stream.concat(chosen.stream().map(Chosen::copy), Copying.unsized(catalog).stream())
+                .toList());
     }
 }

@@ -15,21 +15,79 @@ import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a catalog's copies do to an estate and its traffic: more places to read from, and feeds that take from the links. */
 public final class Copying {
     private Copying() {}
 
-    /** Each input that the catalog knows gets the sites that can serve it. */
+    /** Each input that the catalog knows gets the sites that can serve it, and keeps to its table's allowed sites too. */
     public static TraceLine applyTo(TraceLine line, Catalog catalog) {
+        return editInputs(line, (table, input) -> {
+            Catalog.Table entry = catalog.entryOf(table);
+            return entry == null
+                    ? input
+                    : placed(input, catalog.sitesWith(table, entry, input.days()), allowedByBoth(input, entry));
+        });
+    }
+
+    /** Without the allowed sites that its inputs have from the catalog. Any others are the query's own, and stay. */
+    public static TraceLine withoutRulesOf(TraceLine line, Catalog catalog) {
+        return editInputs(line, (table, input) -> {
+            Catalog.Table entry = catalog.entryOf(table);
+            return entry != null && Objects.equals(entry.allowedSites(), input.allowedSites())
+                    ? placed(input, input.sites(), null)
+                    : input;
+        });
+    }
+
+    /** Whether one of its inputs may go to fewer sites than the catalog allows. */
+    public static boolean isStricterThan(TraceLine line, Catalog catalog) {
+        return line.query().inputs().stream().anyMatch(input -> {
+            String table = TableNames.of(line.query(), input);
+            Catalog.Table entry = table.isEmpty() ? null : catalog.entryOf(table);
+            return entry != null && !Objects.equals(allowedByBoth(input, entry), entry.allowedSites());
+        });
+    }
+
+    private static @Nullable List<String> allowedByBoth(Input input, Catalog.Table entry) {
+        List<String> own = input.allowedSites();
+        if (own == null) {
+            return entry.allowedSites();
+        }
+        List<String> both = own.stream().filter(entry::allows).toList();
+        if (both.isEmpty()) {
+            throw new InvalidInputException(
+                    "catalog",
+                    "allows " + input.name() + " at none of " + own + ", its allowed_sites in the trace."
+                            + " Give as --catalog the one that the trace was made with.");
+        }
+        return both;
+    }
+
+    private static Input placed(Input input, List<String> sites, @Nullable List<String> allowed) {
+        return new Input(
+                input.name(),
+                sites,
+                input.gb(),
+                input.cores(),
+                input.outputGb(),
+                input.splittable(),
+                input.group(),
+                allowed,
+                input.days());
+    }
+
+    /** Edits each input that reads a named table, given that name. */
+    private static TraceLine editInputs(TraceLine line, BiFunction<String, Input, Input> edit) {
         Query query = line.query();
         List<Input> inputs = new ArrayList<>();
         for (Input input : query.inputs()) {
             String table = TableNames.of(query, input);
-            Catalog.Table entry = table.isEmpty() ? null : catalog.entryOf(table);
-            List<String> sites = entry == null ? input.sites() : catalog.sitesWith(table, entry, input.days());
-            inputs.add(sites.equals(input.sites()) ? input : input.withSites(sites));
+            inputs.add(table.isEmpty() ? input : edit.apply(table, input));
         }
         return inputs.equals(query.inputs()) ? line : line.withQuery(query.withInputs(inputs));
     }
@@ -143,6 +201,13 @@ public final class Copying {
             links.add(estate.resource(estate.resourceIndex(name)));
         }
         return links;
+    }
+
+    /** The copies of tables that have no gb_per_day. Their disk and upkeep are unknown, so advice leaves them be. */
+    static List<Copy> unsized(Catalog catalog) {
+        return catalog.copies().stream()
+                .filter(copy -> requireNonNull(catalog.entryOf(copy.table())).gbPerDay() == null)
+                .toList();
     }
 
     /** 0 if the catalog does not say. */

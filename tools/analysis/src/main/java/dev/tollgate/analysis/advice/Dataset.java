@@ -76,7 +76,7 @@ final class Dataset {
     private void note(Input input, double diskGb) {
         int days = entry.daysNeeded(input.days());
         if (days <= Input.MAX_DAYS && days * gbPerDay <= diskGb) {
-            sizeByStep.merge((int) Math.ceil(Math.log(days) / Math.log(SIZE_STEP)), days, Math::max);
+            sizeByStep.merge((int) Math.ceil(StrictMath.log(days) / StrictMath.log(SIZE_STEP)), days, Math::max);
         }
         List<String> allowed = input.allowedSites();
         if (allowed != null && (allowedSites == null || !allowed.containsAll(allowedSites))) {

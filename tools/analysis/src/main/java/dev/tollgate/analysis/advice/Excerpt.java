@@ -44,6 +44,7 @@ public final class Excerpt {
     private long queries;
     private double firstS;
     private double lastS;
+    private double longestGapS;
     private double busyUntilS;
     private double lastKeptS;
 
@@ -60,6 +61,7 @@ public final class Excerpt {
     public void add(TraceLine line) {
         firstS = queries++ == 0 ? line.atS() : firstS;
         double busyS = queries == 1 ? 0 : Math.min(line.atS(), busyUntilS + LONGEST_LULL_S) - lastS;
+        longestGapS = queries == 1 ? 0 : Math.max(longestGapS, line.atS() - lastS);
         lastS = line.atS();
         busyUntilS = Math.max(busyUntilS, line.atS() + line.runsS());
         long index = (long) ((line.atS() - firstS) / SLICE_S);
@@ -114,7 +116,20 @@ public final class Excerpt {
 
     /** For how much of the trace's time the lines stand, lulls included. */
     public double spanS() {
-        double endS = (effort > MOST_EFFORT ? lastKeptS : lastS) - firstS;
+        return keptS((effort > MOST_EFFORT ? lastKeptS : lastS) - firstS);
+    }
+
+    /** As {@link #spanS}, with the pause that would come before the same traffic began again. */
+    double cycleS() {
+        return effort > MOST_EFFORT ? spanS() : keptS(cycleS(lastS - firstS, longestGapS));
+    }
+
+    /** Seven nights' jobs span six days, and stand for seven. Less than a day shows no such cycle. */
+    public static double cycleS(double spanS, double longestGapS) {
+        return spanS < Advice.WHOLE_DAY_S ? spanS : spanS + longestGapS;
+    }
+
+    private double keptS(double endS) {
         double spanS = 0;
         for (long index = 0; index * SLICE_S < endS; index++) {
             spanS += rank(index) < cutRank ? Math.min(SLICE_S, endS - index * SLICE_S) : 0;

@@ -93,7 +93,7 @@ final class PricedTask {
     private double loss(double cost) {
         return cost <= threshold
                 ? cost
-                : threshold + query().value() * CREDIT_PAST_REFUSAL * Math.min(3, Math.log(cost / threshold));
+                : threshold + query().value() * CREDIT_PAST_REFUSAL * Math.min(3, StrictMath.log(cost / threshold));
     }
 
     private double[] running(PriceHistory.Moment at) {

@@ -88,6 +88,6 @@ record Task(TraceLine line, List<Read> reads, double weight) {
         for (Read read : reads) {
             gb += read.canUseCopy() ? read.input().gb() : 0;
         }
-        return Math.pow(gb, IMPORTANCE_POWER) * (reads.size() > 1 ? JOIN_IMPORTANCE : 1);
+        return StrictMath.pow(gb, IMPORTANCE_POWER) * (reads.size() > 1 ? JOIN_IMPORTANCE : 1);
     }
 }

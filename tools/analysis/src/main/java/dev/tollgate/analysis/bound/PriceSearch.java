@@ -73,7 +73,7 @@ final class PriceSearch {
     }
 
     private double stepSize() {
-        return FIRST_STEP * Math.pow(LAST_STEP / FIRST_STEP, (double) round / rounds);
+        return FIRST_STEP * StrictMath.pow(LAST_STEP / FIRST_STEP, (double) round / rounds);
     }
 
     private void step(int slot, double[] fills, double step) {
@@ -89,7 +89,7 @@ final class PriceSearch {
                 move += groupMoves[0] + (groups[resource] > 0 ? groupMoves[groups[resource]] : 0);
             }
             if (move > 0 || row[resource] > 0) {
-                row[resource] = Math.max(0, (row[resource] + footing) * Math.exp(step * move) - footing);
+                row[resource] = Math.max(0, (row[resource] + footing) * StrictMath.exp(step * move) - footing);
             }
         }
     }

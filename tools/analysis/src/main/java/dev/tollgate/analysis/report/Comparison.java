@@ -120,8 +120,7 @@ public final class Comparison {
                 || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
             return null;
         }
-        // Seven nights' jobs span six days, and stand for seven.
-        return MONTH_S / (periods.spanS() + longestGapS);
+        return MONTH_S / Excerpt.cycleS(periods.spanS(), longestGapS);
     }
 
     public Periods periods() {

@@ -112,7 +112,7 @@ public final class Recording implements ReplayObserver {
         Count count = admitted ? new Count(1, 0, value, 0, usd) : new Count(1, 1, value, value, usd);
         int period = periods.indexOf(line.atS());
         byPeriod[period] = byPeriod[period].plus(count);
-        bySize.merge((int) Math.log10(Math.max(1, line.query().cores() * line.runsS())), count, Count::plus);
+        bySize.merge((int) StrictMath.log10(Math.max(1, line.query().cores() * line.runsS())), count, Count::plus);
         byTenant.merge(line.query().tenant(), count, Count::plus);
         refusedValue += count.refusedValue();
         refusedValueSquares += count.refusedValue() * count.refusedValue();

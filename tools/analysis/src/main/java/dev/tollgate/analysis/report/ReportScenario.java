@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * An estate to replay a trace on, and the edits that a user can make to it.
  *
  * @param catalog if given, it says where the inputs can be read, and its copies' feeds take from the links
+ * @param firstCatalog the catalog before any edit, from which the trace is taken to have its allowed sites
  * @param maxWaitS if given, every query waits so long for room
  * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
  */
@@ -34,6 +35,7 @@ public record ReportScenario(
         Topology topology,
         ReplayOptions options,
         @Nullable Catalog catalog,
+        @Nullable Catalog firstCatalog,
         @Nullable Double maxWaitS,
         double leastWaitS) {
     /** A max_wait_s of 0 would stand for the tenant's default. */
@@ -44,27 +46,28 @@ public record ReportScenario(
             List.of("max_cores", "max_gbps", "max_daily_usd", "max_monthly_usd", GUARANTEED);
 
     public static ReportScenario of(Topology topology, ReplayOptions options) {
-        return new ReportScenario(topology, options, null, null, 0);
+        return new ReportScenario(topology, options, null, null, null, 0);
     }
 
     public ReportScenario withTopology(Topology other) {
-        return new ReportScenario(other, options, catalog, maxWaitS, leastWaitS);
+        return new ReportScenario(other, options, catalog, firstCatalog, maxWaitS, leastWaitS);
     }
 
     public ReportScenario withOptions(ReplayOptions other) {
-        return new ReportScenario(topology, other, catalog, maxWaitS, leastWaitS);
+        return new ReportScenario(topology, other, catalog, firstCatalog, maxWaitS, leastWaitS);
     }
 
     public ReportScenario withCatalog(Catalog other) {
-        return new ReportScenario(topology, options, other, maxWaitS, leastWaitS);
+        return new ReportScenario(
+                topology, options, other, firstCatalog == null ? other : firstCatalog, maxWaitS, leastWaitS);
     }
 
     public ReportScenario withMaxWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, seconds, leastWaitS);
+        return new ReportScenario(topology, options, catalog, firstCatalog, seconds, leastWaitS);
     }
 
     ReportScenario withLeastWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, maxWaitS, seconds);
+        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, seconds);
     }
 
     public ReportScenario withServers(String name, int servers) {
@@ -102,14 +105,25 @@ public record ReportScenario(
         return catalog == null ? 0 : Copying.upkeepUsdPerDay(Estate.of(topology), catalog);
     }
 
+    /** How many of the queries have allowed sites of their own that are fewer than the catalog's. */
+    public long stricterQueries(List<TraceLine> trace) {
+        return trace.stream()
+                .filter(line -> catalog != null && Copying.isStricterThan(withOwnRules(line), catalog))
+                .count();
+    }
+
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
         Estate estate = Estate.of(topology);
         double endS = trace.get(trace.size() - 1).atS();
         Iterable<TraceLine> lines = () -> trace.stream()
-                .map(line -> catalog == null ? line : Copying.applyTo(line, catalog))
+                .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
                 .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
                 .iterator();
         return Replay.run(catalog == null ? topology : Copying.lessFeeds(topology, catalog), lines, options, observer);
+    }
+
+    private TraceLine withOwnRules(TraceLine line) {
+        return firstCatalog == null ? line : Copying.withoutRulesOf(line, firstCatalog);
     }
 
     private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {

@@ -43,7 +43,7 @@ final class Dice {
 
     /** With a median of 1. */
     double logNormal(double sigma) {
-        return Math.exp(sigma * gaussian());
+        return StrictMath.exp(sigma * gaussian());
     }
 
     <T> T oneOf(List<T> choices) {
@@ -67,7 +67,7 @@ final class Dice {
     /** The running sums of a Zipf law. */
     static double[] zipf(int count, double exponent) {
         double[] weights = new double[count];
-        Arrays.setAll(weights, rank -> Math.pow(rank + 1, -exponent));
+        Arrays.setAll(weights, rank -> StrictMath.pow(rank + 1, -exponent));
         return runningSums(weights);
     }
 }

@@ -99,7 +99,7 @@ final class SyntheticTables {
         double[] shares = new double[regions.size()];
         Arrays.setAll(shares, region -> {
             double phase = 2 * Math.PI * (days + (double) region / shares.length);
-            return regions.get(region).cores() * (1 + swing * Math.sin(phase));
+            return regions.get(region).cores() * (1 + swing * StrictMath.sin(phase));
         });
         return Dice.runningSums(shares);
     }
@@ -115,7 +115,7 @@ final class SyntheticTables {
         for (Site site : sites) {
             Store store = new Store(site, names);
             // Larger sites hold more of the data, but not in proportion.
-            store.heat = Math.pow(stores.size() + 1, -0.8) * Math.sqrt((site.servers() + 1) / (meanServers + 1));
+            store.heat = StrictMath.pow(stores.size() + 1, -0.8) * Math.sqrt((site.servers() + 1) / (meanServers + 1));
             IntStream.range(0, TABLES_A_SITE).forEach(rank -> store.tables.add(table(store, rank, dice)));
             stores.add(store);
         }

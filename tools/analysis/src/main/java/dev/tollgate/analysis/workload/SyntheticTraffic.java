@@ -105,7 +105,7 @@ final class SyntheticTraffic implements Iterator<TraceLine> {
     private Query query(String tenant) {
         Shape.Sizes sizes = shape.sizes();
         double rank = rank(sizes, dice);
-        double durationS = sizes.usualS() * Math.exp(sizes.stretch() * rank) * dice.logNormal(0.4);
+        double durationS = sizes.usualS() * StrictMath.exp(sizes.stretch() * rank) * dice.logNormal(0.4);
         durationS = rounded(Math.min(sizes.longestS(), Math.max(0.08 * sizes.usualS(), durationS)), 100);
         Pool pool = dice.chance(shape.reads().farShare()) ? catalog.everywhere() : home;
         return new Query(
@@ -120,7 +120,7 @@ final class SyntheticTraffic implements Iterator<TraceLine> {
                 Query.DEFAULT_LEASE_S,
                 null,
                 false,
-                inputs(pool, coreSAtRankZero * Math.exp(sizes.spread() * rank), durationS));
+                inputs(pool, coreSAtRankZero * StrictMath.exp(sizes.spread() * rank), durationS));
     }
 
     private List<Input> inputs(Pool pool, double coreS, double durationS) {
@@ -168,8 +168,8 @@ final class SyntheticTraffic implements Iterator<TraceLine> {
         double mass = 0;
         for (int step = sizes.powerLaw() ? 0 : -1000; step < 3000; step++) {
             double rank = (step + 0.5) / 100;
-            double density = Math.exp(sizes.powerLaw() ? -rank : -rank * rank / 2);
-            growth += density * Math.exp(sizes.spread() * Math.min(top, rank));
+            double density = StrictMath.exp(sizes.powerLaw() ? -rank : -rank * rank / 2);
+            growth += density * StrictMath.exp(sizes.spread() * Math.min(top, rank));
             mass += density;
         }
         return growth / mass;

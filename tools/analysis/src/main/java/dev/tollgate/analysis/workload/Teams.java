@@ -32,7 +32,7 @@ final class Teams {
             drawBiases();
             rebiasAtS = nowS + tenants.rebiasS();
         }
-        return biases[team] * dice.logNormal(NOISE) * Math.exp(-NOISE * NOISE / 2);
+        return biases[team] * dice.logNormal(NOISE) * StrictMath.exp(-NOISE * NOISE / 2);
     }
 
     private void drawBiases() {

@@ -87,6 +87,38 @@ class AdvisorTest {
     }
 
     @Test
+    void keepsTheCopiesOfATableOfUnknownSize() {
+        Copy busy = new Copy("hot", "c", 7, List.of());
+        Catalog catalog = new Catalog(List.of(
+                        new Catalog.Table("hot", null, List.of("a"), 1, null, 365, null, null), table("cold", null)))
+                .withCopies(List.of(busy));
+        for (double diskGb : List.of(0.0, 700.0)) {
+            Advice advice = advise(TRIANGLE, catalog, reads(index -> index % 4 == 0 ? "cold" : "hot"), diskGb);
+
+            assertThat(advice.dropped()).isEmpty();
+            assertThat(advice.copies()).map(Advice.Entry::copy).contains(busy).hasSize(diskGb == 0 ? 1 : 2);
+            assertThat(advice.predicted().refusedPercent())
+                    .isLessThanOrEqualTo(advice.today().refusedPercent());
+        }
+    }
+
+    @Test
+    void keepsTodaysCopiesIfItFindsOnlyWorseOnesAndTheyFit() {
+        // Its feed takes over a quarter of a link, so it would never be chosen.
+        Copy busy = new Copy("hot", "c", 7, List.of());
+        Catalog catalog = new Catalog(List.of(new Catalog.Table("hot", null, List.of("a"), 1, null, 365, 3000.0, null)))
+                .withCopies(List.of(busy));
+
+        Advice roomy = advise(TRIANGLE, catalog, reads(index -> "hot"), 21_000);
+        assertThat(roomy.copies()).map(Advice.Entry::copy).containsExactly(busy);
+        assertThat(roomy.predicted()).isEqualTo(roomy.today());
+
+        Advice tight = advise(TRIANGLE, catalog, reads(index -> "hot"), 100);
+        assertThat(tight.dropped()).containsExactly(busy);
+        assertThat(tight.notes()).anyMatch(note -> note.contains("does worse"));
+    }
+
+    @Test
     void advisesNothingThatCostsMoreThanItSavesOrHasNoRoom() {
         Catalog bulky = new Catalog(List.of(new Catalog.Table("hot", null, List.of("a"), 1, null, 365, 1e6, null)));
         assertThat(advise(TRIANGLE, bulky, reads(index -> "hot"), 1e9).copies()).isEmpty();

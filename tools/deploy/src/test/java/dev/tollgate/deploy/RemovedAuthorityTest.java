@@ -1,0 +1,79 @@
+package dev.tollgate.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ports.Ports;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.Connection;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
+import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Tls;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(30)
+class RemovedAuthorityTest {
+    @TempDir
+    Path folder;
+
+    private final BlockingQueue<String> echoes = new LinkedBlockingQueue<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itsOpenConnectionsAreClosedAndNoOthers(boolean oldOneDials) throws Exception {
+        Authority old = Authority.create();
+        Authority next = Authority.create();
+        String both = old.identity().certificate() + next.identity().certificate();
+        try (Tls judge = node("judge", next, both);
+                Tls stale = node("stale", old, both);
+                Tls renewed = node("renewed", next, both);
+                EventLoops loops = new EventLoops()) {
+            Connection<String> ofOld = oldOneDials ? connect(loops, stale, judge) : connect(loops, judge, stale);
+            Connection<String> ofNext = oldOneDials ? connect(loops, renewed, judge) : connect(loops, judge, renewed);
+
+            Files.writeString(folder.resolve("judge.trusted"), next.identity().certificate());
+
+            while (ofOld.send("still there?")) {
+                Thread.sleep(20);
+            }
+            assertThat(ofNext.send("last")).isTrue();
+            while (!echoes.take().equals("last")) {
+                assertThat(ofNext.closed()).isFalse();
+            }
+        }
+    }
+
+    /** Each of a mesh's connections to one address may resume the session of the one before. */
+    private Connection<String> connect(EventLoops loops, Tls caller, Tls server) throws Exception {
+        String address = Ports.freeAddress();
+        new Mesh<>(loops, server, String.class, (text, from) -> from.send(text)).listen(Address.parse(address));
+        Mesh<String> mesh = new Mesh<>(loops, caller, String.class, (text, from) -> echoes.add(text));
+        echo(mesh.bulkTo(address));
+        echo(mesh.expressTo(address));
+        return echo(mesh.to(address));
+    }
+
+    private Connection<String> echo(Connection<String> connection) throws InterruptedException {
+        connection.send("hello");
+        assertThat(echoes.take()).isEqualTo("hello");
+        return connection;
+    }
+
+    private Tls node(String name, Authority issuer, String trusted) throws Exception {
+        Authority.Identity identity = issuer.issue(name, List.of("127.0.0.1"));
+        return new Tls(new NodeConfig.Security(
+                Files.writeString(folder.resolve(name + ".trusted"), trusted).toString(),
+                Files.writeString(folder.resolve(name + ".pem"), identity.certificate())
+                        .toString(),
+                Files.writeString(folder.resolve(name + ".key"), identity.key()).toString(),
+                folder.resolve("tokens.json").toString()));
+    }
+}
