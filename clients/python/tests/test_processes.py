@@ -3,9 +3,11 @@
 import json
 import multiprocessing
 import os
+import signal
 import socket
 import ssl
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -178,3 +180,46 @@ def test_silent_name_servers_hold_up_no_call(node: Node, monkeypatch: pytest.Mon
         assert client.get("q")
     finally:
         over.set()
+
+
+# The main thread is inside a write that never ends when another thread takes the signal.
+SLEEPER = """
+import json, os, signal, sys, threading, tollgate
+
+def work():
+    with client.reserve(json.loads(sys.argv[2])):
+        sleep()
+
+def sleep():
+    reading, writing = os.pipe()
+    threading.Thread(target=lambda: os.read(reading, 1) and signal.raise_signal(signal.SIGTERM)).start()
+    os.write(writing, bytes(1 << 24))
+
+client = tollgate.Client(sys.argv[1], patience_s=300)
+if "fork" in sys.argv and os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]) != -signal.SIGTERM or os.kill(os.getpid(), signal.SIGTERM))
+work() if "hold" in sys.argv else sleep()
+"""
+
+
+@pytest.mark.parametrize(("steps", "last"), [("hold", ["cancel"]), ("fork hold", ["cancel"]), ("", [])])
+def test_sigterm_wakes_a_main_thread_that_slept_through_it(node: Node, steps: str, last: list[str]) -> None:
+    command = [sys.executable, "-c", SLEEPER, node.url, json.dumps(QUERY), *steps.split()]
+    assert subprocess.run(command, timeout=LONGEST_WAIT_S, check=False).returncode == -signal.SIGTERM
+    assert [op for op, *_ in node.asked[-1:]] == last
+
+
+def test_an_event_loop_keeps_its_signals(node: Node) -> None:
+    program = """
+import asyncio, signal, sys, tollgate
+
+async def main():
+    heard = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, heard.set)
+    tollgate.Client(sys.argv[1])
+    signal.raise_signal(signal.SIGUSR1)
+    await heard.wait()
+
+asyncio.run(main())
+"""
+    subprocess.run([sys.executable, "-c", program, node.url], timeout=LONGEST_WAIT_S, check=True)

@@ -7,7 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
-from . import _clock
+from . import _clock, _wakeups
 from .errors import TollgateError
 
 # After this a release is left to the lease's expiry, so that an outage does not hold up the process's end.
@@ -29,6 +29,7 @@ def catch_sigterm() -> None:
     if _is_main() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
         with suppress(ValueError):  # Only the main interpreter may.
             signal.signal(signal.SIGTERM, _on_sigterm)
+            _wakeups.watch(signal.SIGTERM, _is_catching)
 
 
 @contextmanager
@@ -61,6 +62,10 @@ def _is_main() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
+def _is_catching() -> bool:
+    return signal.getsignal(signal.SIGTERM) is _on_sigterm
+
+
 def _on_sigterm(number: int, frame: object) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     if _main_blocks:
@@ -88,7 +93,8 @@ def _forget() -> None:
     """What a forked child inherits stays its parent's."""
     releases.clear()
     _main_blocks.clear()
-    if signal.getsignal(signal.SIGTERM) is _on_sigterm:
+    _wakeups.forget()
+    if _is_catching():
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
 
 
