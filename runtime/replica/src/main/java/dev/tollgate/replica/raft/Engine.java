@@ -100,7 +100,8 @@ final class Engine implements Closeable {
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (services, types) -> services.addService(new CheckpointService(data, checkpoints))
+                (services, types) -> services.channelFactory(RaftListener::newChannel)
+                        .addService(new CheckpointService(data, checkpoints))
                         .addService(new LogService(log, participant.incarnation))
                         .addTransportFilter(participant.connectionWatch()));
         RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
