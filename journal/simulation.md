@@ -170,3 +170,13 @@ With only these two changes, both seeds pass on the last release.
 The second had hidden a fault: that cell had made a version after logging its own fence, and told the operator that it was in force. `OneConfigPerVersion` now forbids that.
 
 Seed 9247399 showed [a real fault](bug-L11-far-site-with-guarantee.md).
+
+## Two checks that were too kind
+
+A model found both by reading. `ExcusesOfChecksTest` plants five bugs, and the former checks missed four of them.
+
+| check | what it let through | now |
+| --- | --- | --- |
+| `Lines` | It took the leader's `mayBePolled` on trust. A leader that set it on every replacement passed all of `SimulationTest`. | It goes by the request's `max_wait_s` and the tenant's default. That leader fails four of its seven tests. |
+| `Holders` | It took any renewal of a replacement for the end of the old query, so room that a poll had freed was not missed. | The renewal of one that may wait ends nothing. |
+| `NeverOverbooked` | Any write-off by a cosigner excused a lease whose promise had run out. | The lapsed term must list the closed resource, and the lease must not be pinned past it. |

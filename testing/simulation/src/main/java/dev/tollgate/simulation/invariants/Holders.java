@@ -48,11 +48,13 @@ final class Holders implements Invariant.Bookkeeper {
 
     private final World world;
     private final Capacities capacities;
+    private final Lines lines;
     private final Map<String, Holder> admitted = new HashMap<>();
     private final Set<Holder> promised = new LinkedHashSet<>();
     private final Set<String> stopped = new HashSet<>();
 
-    Holders(World world, Capacities capacities) {
+    Holders(World world, Capacities capacities, Lines lines) {
+        this.lines = lines;
         this.world = world;
         this.capacities = capacities;
         capacities.onNewQuota(name -> admitted.values().forEach(holder -> holder.held.remove(name)));
@@ -89,7 +91,7 @@ final class Holders implements Invariant.Bookkeeper {
         }
     }
 
-    /** A client stops a query before it ends it, and renews only what it knows to be admitted. */
+    /** A client stops a query before it ends it, and renews only what it knows to be admitted, or what may wait. */
     @Override
     public void requested(LeaderProcess leader, Request request) {
         if (request instanceof Request.Cancel cancel) {
@@ -97,7 +99,7 @@ final class Holders implements Invariant.Bookkeeper {
         } else if (request instanceof Request.Complete complete) {
             stopped.add(complete.id());
             stopWhatIsReplacedBy(complete.id());
-        } else if (request instanceof Request.Renew renew) {
+        } else if (request instanceof Request.Renew renew && !lines.couldWait(renew.id())) {
             stopWhatIsReplacedBy(renew.id());
         }
     }

@@ -11,9 +11,9 @@ public interface Invariant extends Watcher {
 
     static List<Invariant> all(World world) {
         Capacities capacities = new Capacities();
-        Holders holders = new Holders(world, capacities);
+        Lines lines = new Lines(capacities);
+        Holders holders = new Holders(world, capacities, lines);
         Dates dates = new Dates(world);
-        Lines lines = new Lines();
         return List.of(
                 capacities,
                 holders,

@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
@@ -21,6 +22,7 @@ final class Lines implements Invariant.Bookkeeper {
 
     private record Kept(int cell, long untilMs) {}
 
+    private final Capacities capacities;
     private final Map<Place, Batch> uncommitted = new HashMap<>();
     private final Map<String, Query> admitted = new HashMap<>();
     private final Map<String, Kept> kept = new HashMap<>();
@@ -30,6 +32,18 @@ final class Lines implements Invariant.Bookkeeper {
 
     /** Replacements that could wait, and later ones of their lines. A request about one may be a poll. */
     private final Set<String> polled = new HashSet<>();
+
+    /** Replacements that came with a {@code max_wait_s}, or while their tenant had a default. */
+    private final Set<Query> sentToWait = new HashSet<>();
+
+    Lines(Capacities capacities) {
+        this.capacities = capacities;
+    }
+
+    /** Whether an admitted replacement could wait, so that its renewal may have been sent before its admission was known. */
+    boolean couldWait(String id) {
+        return sentToWait.contains(admitted.get(id));
+    }
 
     boolean isKept(String id) {
         return kept.containsKey(id);
@@ -49,6 +63,18 @@ final class Lines implements Invariant.Bookkeeper {
     }
 
     @Override
+    public void requested(LeaderProcess leader, Request request) {
+        if (request instanceof Request.Submit submit && submit.query().replaces() != null) {
+            Query query = submit.query();
+            Double defaultS =
+                    capacities.estateOf(leader.cell()).rulesOf(query.tenant()).defaultMaxWaitS();
+            if (query.maxWaitS() > 0 || (defaultS != null && defaultS > 0)) {
+                sentToWait.add(query);
+            }
+        }
+    }
+
+    @Override
     public void proposed(LeaderProcess leader, Batch batch) {
         uncommitted.put(new Place(leader.cell(), batch.epoch(), batch.seq()), batch);
     }
@@ -62,7 +88,7 @@ final class Lines implements Invariant.Bookkeeper {
                     && applied.outcomes().get(place) instanceof Outcome.Found found
                     && found.first()) {
                 admit(cell, admit.query(), applied);
-                if (admit.mayBePolled() != null
+                if (couldWait(admit.query().id())
                         || roomOf(admit.query().id()).stream().anyMatch(polled::contains)) {
                     polled.add(admit.query().id());
                 }

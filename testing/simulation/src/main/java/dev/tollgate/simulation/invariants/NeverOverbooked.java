@@ -3,8 +3,8 @@ package dev.tollgate.simulation.invariants;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Applied;
-import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Promise 1: the live admissions of all cells together stay within each capacity and quota in force. And a leader that
@@ -34,10 +35,13 @@ public final class NeverOverbooked implements Invariant {
     /** By ID, of ended queries too. */
     private final Map<String, Map<String, Long>> holdings = new HashMap<>();
 
-    private final Map<String, Claims> claims = new HashMap<>();
+    private final Map<String, HeldLease> leases = new HashMap<>();
 
     /** By owner and borrower, the latest. */
     private final Map<List<Integer>, Long> writeOffs = new HashMap<>();
+
+    /** By owner and borrower, the term that ended with the latest. An heir that has lent nothing itself writes no event. */
+    private final Map<List<Integer>, Terms.Granted> lapsedTerms = new HashMap<>();
 
     NeverOverbooked(World world, Capacities capacities, Lines lines) {
         this.lines = lines;
@@ -48,7 +52,12 @@ public final class NeverOverbooked implements Invariant {
 
     @Override
     public void committed(int cell, Applied applied) {
-        applied.held().forEach(lease -> claims.put(lease.id(), lease.claims()));
+        applied.held().forEach(lease -> leases.put(lease.id(), lease));
+        applied.books().loans().terms().granted().forEach((borrower, term) -> {
+            if (term.lapsed()) {
+                lapsedTerms.put(List.of(cell, borrower), term);
+            }
+        });
     }
 
     @Override
@@ -104,7 +113,9 @@ public final class NeverOverbooked implements Invariant {
 
     /** Its loan has been written off, its cell has yet to hear of that, and its holder has had to stop. */
     private boolean hasLapsed(Live admission, String resource) {
-        if (!admission.held.containsKey(resource)
+        HeldLease lease = leases.get(admission.id);
+        if (lease == null
+                || !admission.held.containsKey(resource)
                 || promisedUntil.getOrDefault(admission.id, 0L)
                         > world.scheduler().now()) {
             return false;
@@ -112,20 +123,20 @@ public final class NeverOverbooked implements Invariant {
         LedgerView home = world.group(admission.cell).books();
         Estate estate = home.estate();
         Terms terms = home.loans().terms();
-        return Arrays.stream(claims.getOrDefault(admission.id, Claims.NONE).resources())
+        return Arrays.stream(lease.claims().resources())
                 .filter(index -> estate.successor(index) == estate.resourceIndex(resource))
                 .anyMatch(index -> terms.termOwnersOf(index, estate).stream()
-                        .anyMatch(owner -> writeOffs(
-                                        owner,
-                                        admission.cell,
-                                        owner != estate.resource(index).owner())
+                        .anyMatch(owner -> (owner == estate.resource(index).owner()
+                                        ? writeOffs.getOrDefault(List.of(owner, admission.cell), 0L)
+                                        : heirsWriteOff(lapsedTerms.get(List.of(owner, admission.cell)), lease, index))
                                 > terms.lapsesHeardFrom(owner)));
     }
 
-    /** An heir that has lent nothing itself writes no event. */
-    private long writeOffs(int owner, int borrower, boolean asHeir) {
-        Terms.Granted term = asHeir ? world.group(owner).books().loans().terms().grantedTo(borrower) : null;
-        return term != null ? term.lapses() : writeOffs.getOrDefault(List.of(owner, borrower), 0L);
+    /** Its number, or 0 if it does not end the lease: the term did not list the closed resource, or the lease is pinned. */
+    private static long heirsWriteOff(Terms.@Nullable Granted term, HeldLease lease, int closed) {
+        return term != null && term.request().passedOn().contains(closed) && lease.pinnedMs() <= term.lapsedToMs()
+                ? term.lapses()
+                : 0;
     }
 
     /** A stopped cell releases nothing, but its holders cannot renew, and so must stop. */

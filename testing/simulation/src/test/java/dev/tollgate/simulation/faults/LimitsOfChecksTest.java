@@ -204,7 +204,7 @@ class LimitsOfChecksTest {
         return check;
     }
 
-    private static void assertCaught(Class<?> checker, ThrowingCallable fault) {
+    static void assertCaught(Class<?> checker, ThrowingCallable fault) {
         assertThatThrownBy(fault)
                 .isInstanceOfSatisfying(
                         Violation.class,

@@ -1,0 +1,127 @@
+package dev.tollgate.simulation.faults;
+
+import static dev.tollgate.simulation.faults.LimitsOfChecksTest.assertCaught;
+import static dev.tollgate.simulation.faults.Regions.AP;
+import static dev.tollgate.simulation.faults.Regions.EU;
+import static dev.tollgate.simulation.faults.Regions.NA;
+
+import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.TermRequest;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.simulation.invariants.HoldersFit;
+import dev.tollgate.simulation.invariants.NeverOverbooked;
+import dev.tollgate.simulation.invariants.ReleasedOnce;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Planted bugs that look like what a check excuses. Each script passes without its bug. */
+class ExcusesOfChecksTest {
+    private static final TenantLimit WAITS_BY_DEFAULT =
+            new TenantLimit("default", null, null, null, 60.0, null, null, null, null, Map.of());
+
+    @Test
+    void roomThatIsKeptForAReplacementWhichCouldNotWait() {
+        renewAReplacement(Tampering.NONE);
+        assertCaught(ReleasedOnce.class, () -> renewAReplacement(sayingItMayBePolled(true)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roomThatAPollFrees(boolean byDefault) {
+        pollAReplacement(byDefault, Tampering.NONE);
+        assertCaught(HoldersFit.class, () -> pollAReplacement(byDefault, sayingItMayBePolled(false)));
+    }
+
+    @Test
+    void anHeirThatFreesWhatTheLapsedTermDidNotList() {
+        freeALostBorrowersRoom(true, false);
+        assertCaught(NeverOverbooked.class, () -> freeALostBorrowersRoom(false, false));
+    }
+
+    @Test
+    void anHeirThatFreesWhatIsPinned() {
+        assertCaught(NeverOverbooked.class, () -> freeALostBorrowersRoom(true, true));
+    }
+
+    private static void renewAReplacement(Tampering bug) {
+        Regions regions = new Regions();
+        regions.stage.world.setTampering(bug);
+        String old = regions.admit(regions.pinned(NA, "na1", 40).withLeaseS(600));
+        regions.renew(regions.admit(regions.pinned(NA, "na2", 40).withReplaces(old)));
+    }
+
+    /** No answer about the replacement reaches its holder. */
+    private static void pollAReplacement(boolean byDefault, Tampering bug) {
+        Regions regions = byDefault ? new Regions(WAITS_BY_DEFAULT) : new Regions();
+        regions.stage.world.setTampering(bug);
+        Query old = regions.pinned(NA, "na1", 320).withLeaseS(600);
+        regions.stage.submit(old);
+        regions.stage.runFor(1);
+        regions.renew(regions.admit(
+                regions.pinned(NA, "na2", 320).withMaxWaitS(byDefault ? 0 : 60).withReplaces(old.id())));
+        regions.stage.submit(regions.pinned(NA, "na1", 320));
+        regions.stage.runFor(1);
+    }
+
+    /** The borrower's books keep the lease past its promise, and the heir frees all of the site after its write-off. */
+    private static void freeALostBorrowersRoom(boolean listed, boolean pinned) {
+        Regions regions = new Regions(NeverOverbooked.class);
+        String id = regions.admit(regions.pinned(NA, "eu1", 200).withLeaseS(30));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.stage.world.setTampering(PlantedBugs.inEntries(entry -> {
+            if (entry instanceof Entry.GrantTerm grant && !listed) {
+                return new Entry.GrantTerm(grant.borrower(), listingNothing(grant.request()));
+            }
+            return entry instanceof Entry.TermOver ? new Entry.Barrier() : entry;
+        }));
+        regions.admit(regions.pinned(NA, "ap1", 1).withLeaseS(30));
+        regions.stage.runFor(10);
+        regions.stage.world.group(EU).stop();
+        regions.cutOff(NA);
+        for (int renewals = 0; renewals < 20; renewals++) {
+            regions.ask(NA, new Request.Renew(id));
+            regions.stage.runFor(5);
+        }
+        plant(regions, AP, new Entry.Withhold(regions.estate().resourceIndex("eu1"), 0));
+        plant(regions, NA, new Entry.Pin(id, pinned ? Long.MAX_VALUE : 0));
+        regions.admit(regions.pinned(AP, "eu1", 320));
+    }
+
+    /** In place of a barrier, so that no holder is told anything. */
+    private static void plant(Regions regions, int cell, Entry planted) {
+        regions.stage.world.setTampering(
+                PlantedBugs.inEntries(entry -> entry instanceof Entry.Barrier ? planted : entry));
+        regions.ask(cell, new Request.Sync());
+    }
+
+    private static TermRequest listingNothing(TermRequest asked) {
+        return new TermRequest(
+                asked.leader(),
+                asked.stamp(),
+                asked.lapses(),
+                asked.version(),
+                asked.clockMs(),
+                asked.pins(),
+                asked.dateMs());
+    }
+
+    private static Tampering sayingItMayBePolled(boolean polled) {
+        return PlantedBugs.inEntries(entry -> entry instanceof Entry.Admit admit
+                ? new Entry.Admit(
+                        admit.query(),
+                        admit.decision(),
+                        admit.guaranteed(),
+                        admit.carried(),
+                        admit.paidMicroUsd(),
+                        admit.shrinks(),
+                        admit.expectedS(),
+                        polled)
+                : entry);
+    }
+}
