@@ -14,10 +14,8 @@ One trace had 10.458% or 10.520% refused, with `-XX:-UseLibmIntrinsic` standing 
 
 ## Leads
 
-The tester saw each of these once. None has been reproduced or fixed.
+The tester saw each of these once. Two more became NEW102 and NEW103.
 
-- On a catalog CSV with `1.500`, `advise` asks for `--decimal`, and then refuses that option. `what-if` and `load` read catalogs in the same way.
-- `import` takes `26.03.17` and `26.03.18` for 2017 and 2018 without asking, though it asks about `26-03-17` (`Times.learn`).
-- `load --seconds 60` sends nothing and exits with 0 if the trace's `at_s` are Unix times.
-- `demo` printed 31 raw lines of "INFO Pump - Broke off the read".
-- The tutorial leaves `cluster/`, `day/`, `first.yaml`, `second.yaml` and `report.html` untracked in the checkout.
+- `import` takes `26.03.17` for 2017 without asking. That is how German spreadsheets write dates, and asking would refuse their files. docs/import.md now says so.
+- `demo` printed 31 raw lines of "INFO Pump - Broke off the read". It is only noise, and is unchanged.
+- The tutorial leaves its files untracked in the checkout.

@@ -28,6 +28,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "load", description = "Sends a trace to a running cluster, renews and completes, and audits.")
 final class LoadCommand extends ClientCommand {
+    private static final double LEAST_UNIX_TIME_S = 1e8;
+
     @Option(names = "--trace", required = true, paramLabel = "FILE", description = "Queries as JSON Lines.")
     Path trace = Path.of("");
 
@@ -69,6 +71,8 @@ final class LoadCommand extends ClientCommand {
     @Mixin
     private final OutageList outages = new OutageList();
 
+    private double startS = Double.NaN;
+
     LoadCommand() {
         super(60);
     }
@@ -84,6 +88,7 @@ final class LoadCommand extends ClientCommand {
                 Driver driver = execution.driver(cluster.dir)) {
             Stream<TraceLine> lines = Stream.generate(() -> next(reader))
                     .takeWhile(Objects::nonNull)
+                    .map(this::sinceStart)
                     .map(line -> tables == null ? line : Copying.applyTo(line, tables));
             if (driver != null && execution.letAllIn) {
                 ExecutionReport result = new FreeForAll(driver, cluster.options(), err()::line)
@@ -97,6 +102,13 @@ final class LoadCommand extends ClientCommand {
                 return conclude(result, result.lines(), result.passed());
             }
         }
+    }
+
+    private TraceLine sinceStart(TraceLine line) {
+        if (Double.isNaN(startS)) {
+            startS = line.atS() < LEAST_UNIX_TIME_S ? 0 : line.atS();
+        }
+        return new TraceLine(line.atS() - startS, line.runsS(), line.time(), line.query());
     }
 
     private int conclude(Object result, List<String> lines, boolean passed) throws IOException {

@@ -92,6 +92,19 @@ class LoadIT {
                 .allMatch(figure -> report.at(figure).asInt(-1) == 0);
     }
 
+    @Test
+    void aTraceOfUnixTimesStartsAtOnce() throws Exception {
+        Files.write(
+                folder.resolve("unix.jsonl"),
+                Stream.of(0, 1, 5)
+                        .map(s -> Json.text(new TraceLine(
+                                1.79e9 + s, 0, Query.of("unix" + s + "@a", 4, List.of(Input.of(List.of("a"), 0, 1))))))
+                        .toList());
+        tollgate("load", "--trace", "unix.jsonl", "--report", "unix.json", "--seconds", 3)
+                .expect(0);
+        assertThat(report("unix").get("sent").asInt()).isEqualTo(2);
+    }
+
     private static Launch load(String name, Object... options) throws IOException {
         Random random = new Random(1);
         Files.write(

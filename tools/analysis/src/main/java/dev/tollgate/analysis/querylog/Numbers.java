@@ -2,6 +2,7 @@ package dev.tollgate.analysis.querylog;
 
 import dev.tollgate.analysis.querylog.Spelling.Decimal;
 import dev.tollgate.model.InvalidInputException;
+import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -80,8 +81,14 @@ final class Numbers {
         }
         throw new InvalidInputException(
                 column,
-                "is '" + text + "', which may be " + byPoint + " or " + byComma
-                        + ". Give --decimal point or --decimal comma.");
+                "is '" + text + "', which can be read in two ways. Write it as " + clearly(byPoint) + " or "
+                        + clearly(byComma) + ", or give import --decimal point or --decimal comma.");
+    }
+
+    /** Three digits after a mark could be thousands. */
+    private static String clearly(double number) {
+        BigDecimal exact = BigDecimal.valueOf(number).stripTrailingZeros();
+        return exact.toPlainString() + (exact.scale() == 3 ? "0" : "");
     }
 
     private static @Nullable Double read(String text, Pattern form, char thousands) {

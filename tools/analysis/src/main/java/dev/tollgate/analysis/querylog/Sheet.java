@@ -226,7 +226,7 @@ final class Sheet {
         return new InvalidInputException(
                 "",
                 file + " is not " + (encoding == null ? "Unicode" : encoding)
-                        + " text. Save it as CSV UTF-8, or give --encoding, such as --encoding windows-1252.");
+                        + " text. Save it as CSV UTF-8, or give import an encoding, such as --encoding windows-1252.");
     }
 
     private static List<String> headerCells(String line, char separator) throws IOException {

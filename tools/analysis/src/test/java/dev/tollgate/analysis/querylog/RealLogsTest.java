@@ -167,6 +167,14 @@ class RealLogsTest {
                 "executionStartTime": "2026-03-17T09:00:00Z", "endTime": "2026-03-17T09:00:02Z"}""".formatted(tables, inputs);
     }
 
+    @Test
+    void aDoubtfulSizeHasARemedyThatNeedsNoOption() throws IOException {
+        assertThatThrownBy(() -> catalog("c.csv", "name;sites;gb\nhive.web.x;fra;1.500\n"))
+                .hasMessageContaining("Write it as 1.5 or 1500,");
+        assertThat(catalog("c.csv", "name;sites;gb\nhive.web.x;fra;1.5\n").tables())
+                .hasSize(1);
+    }
+
     private Imported read(String name, String text) throws IOException {
         return Imported.of(write(name, text), catalog("c.yaml", CATALOG), TeamsFile.NONE, folder);
     }
