@@ -1,7 +1,6 @@
 package dev.tollgate.relay;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,7 +14,7 @@ final class FileVersions {
 
     private static final int MOST_KEPT = 1024;
 
-    /** No read waits for a write there, so sums that were not the same {@code twice} may be of a half-written file. */
+    /** Nothing waits for a store through a mapping, so sums that were not the same {@code twice} may be of a half-written file. */
     private record Summed(FileVersion version, boolean twice) {}
 
     /** By path, from the least recently used. */
@@ -23,8 +22,9 @@ final class FileVersions {
 
     /** With {@code mayBeOld}, its sums may be from an earlier request. A read then breaks at a block that has changed since. */
     FileVersion of(Path file, boolean mayBeOld) throws IOException, InterruptedException {
-        FileStamps stamps = FileStamps.settled(file);
-        if (!isInMemory(file)) {
+        String fileSystem = FileStamps.fileSystemOf(file);
+        FileStamps stamps = FileStamps.settled(file, fileSystem);
+        if (!IN_MEMORY.contains(fileSystem)) {
             return new FileVersion(stamps, null);
         }
         Summed last = kept(file, stamps);
@@ -34,14 +34,6 @@ final class FileVersions {
         FileVersion version = new FileVersion(stamps, new BlockSums(file, stamps.size()));
         keep(file, new Summed(version, last != null && last.version.etag().equals(version.etag())));
         return version;
-    }
-
-    private static boolean isInMemory(Path file) {
-        try {
-            return IN_MEMORY.contains(Files.getFileStore(file).type());
-        } catch (IOException unlisted) {
-            return false; // The table of mounts lacks a chroot's own.
-        }
     }
 
     private synchronized @Nullable Summed kept(Path file, FileStamps stamps) {
