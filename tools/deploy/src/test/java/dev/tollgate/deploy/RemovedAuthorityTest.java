@@ -11,6 +11,7 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,6 +26,9 @@ class RemovedAuthorityTest {
     Path folder;
 
     private final BlockingQueue<String> echoes = new LinkedBlockingQueue<>();
+
+    /** Vert.x closes the connections of a client that is garbage. */
+    private final List<Mesh<String>> callers = new ArrayList<>();
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -56,6 +60,7 @@ class RemovedAuthorityTest {
         String address = Ports.freeAddress();
         new Mesh<>(loops, server, String.class, (text, from) -> from.send(text)).listen(Address.parse(address));
         Mesh<String> mesh = new Mesh<>(loops, caller, String.class, (text, from) -> echoes.add(text));
+        callers.add(mesh);
         echo(mesh.bulkTo(address));
         echo(mesh.expressTo(address));
         return echo(mesh.to(address));
