@@ -56,6 +56,7 @@ public final class Connection<T> {
     private boolean inFrame;
     private boolean receiptDue;
     private long lastReceiptMs = Monotonic.millis();
+    private long midFrameAtMs;
 
     Connection(Context loop, String peer, Class<T> type, Mesh.Receiver<T> receiver) {
         this.loop = loop;
@@ -145,10 +146,10 @@ public final class Connection<T> {
         }
     }
 
-    /** Called on the loop. Silence counts only since the loop's last stall. */
+    /** Called on the loop. Silence counts only since the loop's last stall, and the last piece of a long frame. */
     void closeIfSilent(long nowMs, long stalledAtMs) {
         long patienceMs = socket == null ? 2 * DEAD_MS : DEAD_MS;
-        if (Math.max(awaitedSinceMs, stalledAtMs) < nowMs - patienceMs) {
+        if (Math.max(awaitedSinceMs, Math.max(stalledAtMs, midFrameAtMs)) < nowMs - patienceMs) {
             close("no receipt for " + patienceMs + " ms");
         } else if (Math.max(lastSentMs, lastReceiptMs) < nowMs - IDLE_MS) {
             close("idle");
@@ -193,7 +194,9 @@ public final class Connection<T> {
     private void received(Buffer bytes) {
         parser.handle(bytes);
         if (inFrame) {
-            sendReceiptSoon(); // A long frame on a slow link is not silence.
+            // A long frame on a slow link is silence at neither end: the peer's receipts wait behind it.
+            midFrameAtMs = Monotonic.millis();
+            sendReceiptSoon();
         }
     }
 

@@ -2,12 +2,14 @@ package dev.tollgate.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.vertx.core.net.NetClient;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +23,10 @@ class ConnectionTest {
 
     private final EventLoops loops = new EventLoops();
     private final Mesh<String> mesh = new Mesh<>(loops, null, String.class, (text, from) -> {});
+
+    /** Vert.x closes the connections of a client that is garbage. */
+    private final NetClient client = loops.vertx().createNetClient();
+
     private final ServerSocket peer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final String address = "127.0.0.1:" + peer.getLocalPort();
 
@@ -52,7 +58,6 @@ class ConnectionTest {
     void aStallOfItsOwnLoopIsNotTakenForThePeersSilence() throws Exception {
         var loop = loops.next();
         Connection<String> connection = new Connection<>(loop, address, String.class, (text, from) -> {});
-        var client = loops.vertx().createNetClient();
         loop.runOnContext(ignored ->
                 client.connect(Address.parse(address).socketAddress()).onSuccess(connection::open));
         connection.send("hello");
@@ -71,6 +76,27 @@ class ConnectionTest {
                 Thread.sleep(5);
             }
             assertThat(connection.closed()).isFalse();
+        }
+    }
+
+    /** Receipts cannot pass the answers that are ahead of them. */
+    @Test
+    void aLongAnswerOnASlowLinkIsNotSilenceUntilItStops() throws Exception {
+        Connection<String> connection = mesh.to(address);
+        connection.send("hello");
+        try (Socket accepted = peer.accept()) {
+            DataOutputStream out = new DataOutputStream(accepted.getOutputStream());
+            out.write(ByteBuffer.allocate(Integer.BYTES).putInt(4 << 20).array());
+            long untilMs = Monotonic.millis() + Connection.DEAD_MS + 1000;
+            while (Monotonic.millis() < untilMs) {
+                assertThat(connection.closed()).isFalse();
+                out.write(new byte[1000]);
+                Thread.sleep(20);
+            }
+            assertThat(connection.doubtful()).isTrue();
+            while (!connection.closed()) {
+                Thread.sleep(5);
+            }
         }
     }
 
