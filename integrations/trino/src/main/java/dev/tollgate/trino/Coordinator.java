@@ -48,6 +48,12 @@ interface Coordinator {
     /** As {@link #behind}, but nothing is behind a view either, so it may be broken. */
     CompletableFuture<Behind> redirect(String name);
 
+    /**
+     * All that Trino reads when that statement's user, in its roles, selects from the name. That includes what row filters
+     * and column masks read, and their texts count as views'. Fails if the cluster does not tell.
+     */
+    CompletableFuture<Behind> readFor(Statement statement, String name);
+
     /** Runs a query that needs nothing but a worker. Fails if that has not ended in a minute. */
     CompletableFuture<?> runTrivialQuery();
 }

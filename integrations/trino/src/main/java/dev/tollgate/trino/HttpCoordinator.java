@@ -111,6 +111,11 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Behind> readFor(Statement statement, String name) {
+        return standard(probes.readFor(statement, name));
+    }
+
+    @Override
     public CompletableFuture<?> runTrivialQuery() {
         return standard(probes.runTrivialQuery());
     }

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +133,11 @@ final class OmittedTables {
     @Nullable
     String describedStatement() {
         return statement.type().matches("Describe(In|Out)put") && !at(2).equals("(") ? name(2) : null;
+    }
+
+    /** All its words, without their quotes. */
+    Set<String> words() {
+        return IntStream.range(0, tokens.size()).mapToObj(this::name).collect(Collectors.toSet());
     }
 
     /** Whether it is a query, or explains one. */

@@ -36,8 +36,20 @@ final class Probes {
     /** It is no SQL, so it fails whether or not the router may act for the user. Trino lists it as the user's. */
     private static final String SIGHT_TEST = "-- Tollgate's router checks that it can see this user's queries.";
 
+    /** The router has cancelled a statement of its own. */
+    private static final class TooSlow extends RoutingRefusal {
+        private static final long serialVersionUID = 1;
+
+        private final String queryId;
+
+        TooSlow(String queryId) {
+            super("it is too slow to answer the router's own query");
+            this.queryId = queryId;
+        }
+    }
+
     /** {@code error} is a missing node if the statement finished. */
-    private record Outcome(String queryId, JsonNode error) {
+    private record Outcome(String queryId, JsonNode error, List<String> firstColumn) {
         String errorName() {
             return error.path("errorName").asText();
         }
@@ -55,7 +67,7 @@ final class Probes {
 
     Future<Boolean> shows(String user) {
         return run(SIGHT_TEST, Map.of(Router.USER, user), PATIENCE)
-                .compose(failed -> info(failed)
+                .compose(failed -> info(failed.queryId)
                         .compose(seen -> seen.status() == 403
                                 ? Future.succeededFuture(false)
                                 : mayKill(failed, json(seen.ok()), user)));
@@ -67,6 +79,10 @@ final class Probes {
 
     Future<Behind> redirect(String name) {
         return eachReading(name, this::redirectQuoted);
+    }
+
+    Future<Behind> readFor(Statement statement, String name) {
+        return eachReading(name, quoted -> readAllColumnsFor(statement, quoted));
     }
 
     /** The gateway joins a name's parts with dots, which the parts may hold too. So each reading is tried. */
@@ -82,12 +98,16 @@ final class Probes {
                                 parts.subList(0, schema),
                                 parts.subList(schema, table),
                                 parts.subList(table, parts.size()))
-                        .map(part -> '"' + String.join(".", part).replace("\"", "\"\"") + '"')
+                        .map(part -> quote(String.join(".", part)))
                         .collect(Collectors.joining("."))));
             }
         }
         return Future.all(readings)
                 .map(all -> new Behind(union(readings, Behind::tables), union(readings, Behind::viewTexts)));
+    }
+
+    private static String quote(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
     }
 
     private static Set<String> union(List<Future<Behind>> readings, Function<Behind, Set<String>> part) {
@@ -145,13 +165,11 @@ final class Probes {
         if (!read.error.isMissingNode()) {
             return Future.failedFuture(new RoutingRefusal(read.message()));
         }
-        return info(read).map(reply -> {
+        return info(read.queryId).map(reply -> {
             Set<String> names = new TreeSet<>();
             Set<String> texts = new TreeSet<>();
             for (JsonNode table : json(reply.ok()).required("referencedTables")) {
-                names.add(Stream.of("catalog", "schema", "table")
-                        .map(part -> table.required(part).asText())
-                        .collect(Collectors.joining(".")));
+                names.add(nameOf(table));
                 if (table.hasNonNull("viewText")) {
                     texts.add(table.get("viewText").asText());
                 }
@@ -163,8 +181,82 @@ final class Probes {
         });
     }
 
-    private Future<CoordinatorHttp.Reply> info(Outcome outcome) {
-        return http.get("/v1/query/" + outcome.queryId + "?pruned=true");
+    /** The record gives a mask's text only if its column is selected. */
+    private Future<Behind> readAllColumnsFor(Statement statement, String quoted) {
+        return runFor(statement, "SELECT * FROM " + quoted + " LIMIT 0").compose(read -> {
+            // A filter or mask whose own table is absent is called invalid.
+            if (ABSENT.contains(read.errorName()) && !read.message().contains("Invalid ")) {
+                return Future.succeededFuture(Behind.NOTHING);
+            }
+            return read.error.path("errorType").asText().equals("USER_ERROR")
+                    ? readMentionedColumnsFor(statement, quoted)
+                    : referencedFor(statement, quoted, read);
+        });
+    }
+
+    /** A user may be denied some columns, and Trino may list those too. */
+    private Future<Behind> readMentionedColumnsFor(Statement statement, String quoted) {
+        return runFor(statement, "SHOW COLUMNS FROM " + quoted).compose(shown -> {
+            String columns = shown.firstColumn.stream()
+                    .filter(new OmittedTables(statement).words()::contains)
+                    .map(column -> ", " + quote(column))
+                    .collect(Collectors.joining());
+            return shown.error.isMissingNode()
+                    ? runFor(statement, "SELECT 1" + columns + " FROM " + quoted + " LIMIT 0")
+                            .compose(read -> referencedFor(statement, quoted, read))
+                    : Future.failedFuture(untold(statement, quoted, shown));
+        });
+    }
+
+    /** The record has all the tables once the query is analyzed, even if it then waits for a worker or in a queue. */
+    private Future<Behind> referencedFor(Statement statement, String quoted, Outcome read) {
+        return info(read.queryId).map(reply -> {
+            JsonNode info = json(reply.ok());
+            Set<String> names = new TreeSet<>();
+            Set<String> texts = new TreeSet<>();
+            for (JsonNode table : info.path("referencedTables")) {
+                names.add(nameOf(table));
+                table.required("filters").forEach(filter -> texts.add(filter.asText()));
+                texts.addAll(table.required("columns").findValuesAsText("mask"));
+                texts.addAll(table.findValuesAsText("viewText"));
+            }
+            if (names.isEmpty() || !info.path("session").path("user").asText().equals(statement.user())) {
+                throw untold(statement, quoted, read);
+            }
+            return new Behind(names, texts);
+        });
+    }
+
+    /** Trino's message is left out, since it has not yet checked that the post is that user's. */
+    private static RoutingRefusal untold(Statement statement, String quoted, Outcome failed) {
+        String table = quoted.replace("\"", "");
+        return new RoutingRefusal("the router cannot learn what row filters and column masks " + table + " has for "
+                + statement.user() + " (Trino's query " + (failed.queryId + " " + failed.errorName()).strip()
+                + "). That user must be able to select from it, and the router's user to impersonate that user");
+    }
+
+    /** With the headers that the statement itself will have. One that is too slow ends as cancelled. */
+    private Future<Outcome> runFor(Statement statement, String sql) {
+        Map<String, String> headers =
+                new HashMap<>(Map.of(Router.USER, statement.user(), Router.ORIGINAL_USER, statement.user()));
+        if (!statement.roles().isEmpty()) {
+            headers.put(Router.ROLE, statement.roles());
+        }
+        return run(sql, headers, PATIENCE)
+                .recover(fault -> fault instanceof TooSlow slow
+                        ? Future.succeededFuture(new Outcome(
+                                slow.queryId, MAPPER.createObjectNode().put("errorName", "was too slow"), List.of()))
+                        : Future.failedFuture(fault));
+    }
+
+    private static String nameOf(JsonNode table) {
+        return Stream.of("catalog", "schema", "table")
+                .map(part -> table.required(part).asText())
+                .collect(Collectors.joining("."));
+    }
+
+    private Future<CoordinatorHttp.Reply> info(String queryId) {
+        return http.get("/v1/query/" + queryId + "?pruned=true");
     }
 
     private Future<Outcome> run(String sql, Map<String, String> user, Duration patience) {
@@ -173,21 +265,22 @@ final class Probes {
         headers.put("X-Trino-Source", "tollgate-router");
         return Future.succeededFuture()
                 .compose(start -> http.send(HttpMethod.POST, "/v1/statement", sql, headers))
-                .compose(reply -> follow(reply, deadlineNanos));
+                .compose(reply -> follow(reply, deadlineNanos, new ArrayList<>()));
     }
 
-    private Future<Outcome> follow(CoordinatorHttp.Reply reply, long deadlineNanos) {
+    private Future<Outcome> follow(CoordinatorHttp.Reply reply, long deadlineNanos, List<String> firstColumn) {
         JsonNode page = json(reply.ok());
+        page.path("data").forEach(row -> firstColumn.add(row.path(0).asText()));
         if (!page.hasNonNull("nextUri")) {
-            return Future.succeededFuture(new Outcome(page.required("id").asText(), page.path("error")));
+            return Future.succeededFuture(new Outcome(page.required("id").asText(), page.path("error"), firstColumn));
         }
         // Only the path is used, so that the router's password goes to no other host.
         String next = URI.create(page.get("nextUri").asText()).getRawPath().replaceFirst("^/+", "/");
         if (System.nanoTime() - deadlineNanos > 0) {
             http.send(HttpMethod.DELETE, next, "", Map.of());
-            return Future.failedFuture(new RoutingRefusal("it is too slow to answer the router's own query"));
+            return Future.failedFuture(new TooSlow(page.required("id").asText()));
         }
-        return http.get(next).compose(later -> follow(later, deadlineNanos));
+        return http.get(next).compose(later -> follow(later, deadlineNanos, firstColumn));
     }
 
     private static JsonNode json(byte[] body) {

@@ -45,7 +45,8 @@ final class Router {
             Map.of("X-Trino-Query-Data-Encoding", "none", "x-trino-query-data-encoding", "none");
 
     static final String USER = "X-Trino-User";
-    private static final String ORIGINAL_USER = "X-Trino-Original-User";
+    static final String ORIGINAL_USER = "X-Trino-Original-User";
+    static final String ROLE = "X-Trino-Role";
     private static final String SESSION = "X-Trino-Session";
     private static final String PREPARED = "X-Trino-Prepared-Statement";
 
@@ -179,7 +180,7 @@ final class Router {
             throw new RoutingRefusal(
                     "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
-        Statement statement = Statement.of(request, config.userMapping(), headers.apply(PREPARED));
+        Statement statement = Statement.of(request, config.userMapping(), headers.apply(PREPARED), headers.apply(ROLE));
         if (statement.user().isEmpty()) {
             return CompletableFuture.completedFuture(Route.to(sites.get(0), NEEDS_A_USER));
         }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param type the name of its class in Trino's parser, such as Query or ShowTables
  * @param prefixes the schemas that it names, such as {@code hive.sales}, or else its catalogs
  * @param user the one that Trino is to run it as, or empty if the gateway found none
- * @param preparedStatements the client's header, or empty
+ * @param preparedStatements the client's header, or empty; so is {@code roles}
  * @param catalog the session's, or empty; so is {@code schema}
  */
 record Statement(
@@ -34,8 +34,12 @@ record Statement(
         List<String> prefixes,
         String catalog,
         String schema,
-        String preparedStatements) {
+        String preparedStatements,
+        String roles) {
     private static final Set<String> SIGN_INS = Set.of("/ui/login", "/ui/preview/auth/login");
+
+    private static final String FULL_NAMES =
+            ". Set the session's catalog and schema, or give tables and table functions their full names, such as system.builtin.sequence.";
 
     /** Every post counts unless it is known not to, since many spellings of a path reach Trino's statements. */
     static boolean isIn(JsonNode request) {
@@ -43,15 +47,17 @@ record Statement(
                 && !SIGN_INS.contains(request.path("requestURI").asText());
     }
 
-    static Statement of(JsonNode request, List<UserMapping> mapping, @Nullable String preparedStatements) {
+    static Statement of(
+            JsonNode request, List<UserMapping> mapping, @Nullable String preparedStatements, @Nullable String roles) {
         JsonNode parsed = request.path("trinoQueryProperties");
         if (!parsed.isObject()) {
             throw new RoutingRefusal(
                     "The gateway sent no tables. Its operator must set requestAnalyzerConfig.analyzeRequest.");
         }
         if (parsed.hasNonNull("errorMessage")) {
-            throw new RoutingRefusal("The gateway cannot read the SQL: "
-                    + parsed.get("errorMessage").asText());
+            String error = parsed.get("errorMessage").asText();
+            throw new RoutingRefusal("The gateway cannot read the SQL: " + error
+                    + (error.equals("Name not fully qualified") ? FULL_NAMES : ""));
         }
         // The gateway reports success for what it did not try to parse.
         String type = parsed.path("queryType").asText();
@@ -75,11 +81,12 @@ record Statement(
                 prefixes,
                 parsed.path("defaultCatalog").asText(""),
                 parsed.path("defaultSchema").asText(""),
-                Objects.requireNonNullElse(preparedStatements, ""));
+                Objects.requireNonNullElse(preparedStatements, ""),
+                Objects.requireNonNullElse(roles, ""));
     }
 
     Statement withSql(String other) {
-        return new Statement(user, other, "", List.of(), List.of(), catalog, schema, "");
+        return new Statement(user, other, "", List.of(), List.of(), catalog, schema, "", roles);
     }
 
     /** The text of all its client's prepared statements of that name, in any case. Null if one is compressed. */
@@ -100,7 +107,7 @@ record Statement(
 
     /** The same for two posts only if one may use the other's lease. */
     String digest() {
-        return digestOf(String.join("\0", user, catalog, schema, sql));
+        return digestOf(String.join("\0", user, roles, catalog, schema, sql));
     }
 
     static String digestOf(String text) {
@@ -137,6 +144,11 @@ record Statement(
     /** Whether it can show or copy the rows or statistics behind a view. A broken view can still be dropped. */
     boolean seesThroughViews() {
         return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView|Rename.*View|RenameTable");
+    }
+
+    /** Whether Trino may run the row filters and column masks of what it names. */
+    boolean appliesRules() {
+        return seesThroughViews() && !definesAView() && !type.matches("Rename.*|Analyze|TruncateTable");
     }
 
     /** Types that are not listed may, so a new one is not trusted with a table that has {@code allowed_sites}. */

@@ -91,7 +91,7 @@ record StatementNames(
      * or on which path, Trino looks for one with less than its full name.
      */
     static SortedSet<String> reachedByFunctionsIn(String sql, Catalog catalog) {
-        Statement text = new Statement("", sql, "", List.of(), List.of(), "", "", "");
+        Statement text = new Statement("", sql, "", List.of(), List.of(), "", "", "", "");
         return named(new OmittedTables(text)
                 .functions().stream()
                         .map(parts -> parts.size() < 3 ? "*" : reachedBy(String.join(".", parts), catalog)));

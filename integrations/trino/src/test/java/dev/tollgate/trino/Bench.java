@@ -53,6 +53,10 @@ final class Bench {
         final Map<String, Set<String>> views = new HashMap<>();
         final Map<String, String> viewTexts = new HashMap<>();
         final Map<String, String> redirects = new HashMap<>();
+
+        /** What filters and masks read, by user, roles and table, with spaces between. */
+        final Map<String, Behind> rules = new HashMap<>();
+
         CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
         final List<String> killed = new ArrayList<>();
 
@@ -104,6 +108,15 @@ final class Bench {
         @Override
         public CompletableFuture<Behind> redirect(String name) {
             return redirects.containsKey(name) ? behind(name) : CompletableFuture.completedFuture(Behind.NOTHING);
+        }
+
+        @Override
+        public CompletableFuture<Behind> readFor(Statement statement, String name) {
+            Behind read =
+                    rules.getOrDefault(String.join(" ", statement.user(), statement.roles(), name), Behind.NOTHING);
+            return read == null
+                    ? CompletableFuture.failedFuture(new RoutingRefusal("it does not tell"))
+                    : CompletableFuture.completedFuture(read);
         }
 
         @Override

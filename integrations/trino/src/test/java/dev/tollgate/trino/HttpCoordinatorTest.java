@@ -3,14 +3,16 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.trino.Coordinator.Listed;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,7 +31,16 @@ class HttpCoordinatorTest {
         LAST
     }
 
+    private static final Statement ANNS = new Statement(
+            "ann", "SELECT \"Bonus\" FROM t", "Query", List.of(), List.of(), "c", "s", "", "system=ROLE{hr}");
+    private static final String ALL_COLUMNS = "SELECT * FROM \"c\".\"s\".\"t\" LIMIT 0";
+    private static final String FILTERED = """
+            {"catalog": "ice", "schema": "hr", "table": "pay", "filters": [], "columns": []},
+            {"catalog": "c", "schema": "s", "table": "t", "filters": ["a filter"],
+             "columns": [{"column": "id"}, {"column": "bonus", "mask": "a mask"}]}""";
+
     private final Vertx vertx = Vertx.vertx();
+    private final List<String> posted = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void stop() {
@@ -85,11 +96,74 @@ class HttpCoordinatorTest {
     }
 
     @Test
-    @KnownBug("NEW82")
     void whatATablesRowFilterReadsIsBehindIt() throws IOException {
-        Coordinator coordinator =
-                leadingToPay("NOT_SUPPORTED", "USER_ERROR", "Relation 'c.s.t' is a table, not a view");
-        assertThat(coordinator.behind("c.s.t").join().tables()).contains("ice.hr.pay");
+        Coordinator.Behind behind =
+                recording("ann", FILTERED, Map.of()).readFor(ANNS, "c.s.t").join();
+        assertThat(behind.tables()).contains("ice.hr.pay");
+        assertThat(behind.viewTexts()).containsOnly("a filter", "a mask");
+        assertThat(posted).containsExactly("ann ann system=ROLE{hr} " + ALL_COLUMNS);
+    }
+
+    @Test
+    void aUserWhoIsDeniedSomeColumnsIsTriedWithThoseOfTheStatement() throws IOException {
+        Coordinator coordinator = recording(
+                "ann",
+                FILTERED,
+                Map.of(
+                        ALL_COLUMNS,
+                        userError("PERMISSION_DENIED", ""),
+                        "SHOW COLUMNS",
+                        "\"data\": [[\"bonus\", \"integer\"], [\"hidden\", \"integer\"]]"));
+        assertThat(coordinator.readFor(ANNS, "c.s.t").join().tables()).contains("ice.hr.pay");
+        assertThat(posted).last().asString().endsWith("SELECT 1, \"bonus\" FROM \"c\".\"s\".\"t\" LIMIT 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PERMISSION_DENIED, Access Denied: secret",
+        "TABLE_NOT_FOUND, Invalid row filter: Table secret does not exist"
+    })
+    void rulesThatTrinoDoesNotShowAreNotTakenForNone(String error, String message) throws IOException {
+        Coordinator coordinator = recording("ann", "", Map.of("SELECT", userError(error, message)));
+        assertThatThrownBy(coordinator.readFor(ANNS, "c.s.t")::join)
+                .hasMessageContainingAll("cannot learn", error)
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void anotherUsersRulesAreNotTakenForThisOnes() throws IOException {
+        assertThatThrownBy(recording("t", FILTERED, Map.of()).readFor(ANNS, "c.s.t")::join)
+                .hasMessageContaining("cannot learn");
+    }
+
+    @Test
+    void aNameThatTheClusterLacksHasNoRules() throws IOException {
+        Coordinator coordinator = recording("ann", "", Map.of("SELECT", userError("TABLE_NOT_FOUND", "")));
+        assertThat(coordinator.readFor(ANNS, "c.s.t").join()).isEqualTo(Coordinator.Behind.NOTHING);
+    }
+
+    /** Every record has that user and those tables. A statement that begins with a key of {@code fields} gets those too. */
+    private Coordinator recording(String user, String tables, Map<String, String> fields) throws IOException {
+        String record = """
+                {"id": "q", "session": {"user": "%s"}, "referencedTables": [%s]""".formatted(user, tables);
+        return handling(request -> request.body().onSuccess(body -> {
+            String sql = body.toString();
+            if (!sql.isEmpty()) {
+                posted.add(Stream.of(Router.USER, Router.ORIGINAL_USER, Router.ROLE)
+                        .map(request::getHeader)
+                        .collect(Collectors.joining(" ", "", " " + sql)));
+            }
+            request.response()
+                    .end(fields.keySet().stream()
+                            .filter(sql::startsWith)
+                            .map(start -> ", " + fields.get(start))
+                            .collect(Collectors.joining("", record, "}")));
+        }));
+    }
+
+    private static String userError(String name, String message) {
+        return """
+                "error": {"errorName": "%s", "errorType": "USER_ERROR", "message": "%s"}""".formatted(name, message);
     }
 
     /** The first statement fails so. Later ones finish, and their records list ice.hr.pay. */
@@ -108,8 +182,12 @@ class HttpCoordinatorTest {
     }
 
     private Coordinator serving(Function<HttpServerRequest, String> answer) throws IOException {
+        return handling(request -> request.response().end(answer.apply(request)));
+    }
+
+    private Coordinator handling(Handler<HttpServerRequest> handler) throws IOException {
         int port = vertx.createHttpServer()
-                .requestHandler(request -> request.response().end(answer.apply(request)))
+                .requestHandler(handler)
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();

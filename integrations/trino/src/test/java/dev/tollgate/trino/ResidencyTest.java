@@ -3,16 +3,21 @@ package dev.tollgate.trino;
 import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tollgate.testing.KnownBug;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** hive.us.* may only be at iad, hive.scratch.* is at fra, and a statement that may run anywhere goes to fra. */
 class ResidencyTest {
+    private static final Coordinator.Behind READS_US = new Coordinator.Behind(Set.of("hive.us.p"), Set.of());
+
     private final Bench bench = new Bench();
 
     /** The tables are those that the real gateway lists. The outcome is a site, or part of a refusal. */
@@ -102,6 +107,17 @@ class ResidencyTest {
             Call                | CALL ice.system.migrate('us', 'p')                   |                          | iad
             Call                | CALL lake.system.migrate(table_name => 'p', schema_name => 'us') |              | outside its allowed_sites
             TableExecute        | ALTER TABLE ice.us.t EXECUTE add_files_from_table('sales', 'pay') |             | take hive.sales.pay outside
+            Query               | TABLE scratch.masked                                 | hive.scratch.masked      | iad
+            Query               | TABLE scratch.byfunction                             | hive.scratch.byfunction  | iad
+            Query               | SELECT * FROM scratch.masked, pay                    | hive.scratch.masked hive.sales.pay | column mask of hive.scratch.masked
+            CreateTableAsSelect | CREATE TABLE scratch.n AS TABLE scratch.masked       | hive.scratch.n hive.scratch.masked | outside its allowed_sites
+            Insert              | INSERT INTO us.p TABLE scratch.masked                | hive.us.p hive.scratch.masked | iad
+            Delete              | DELETE FROM scratch.masked                           | hive.scratch.masked      | outside its allowed_sites
+            Query               | TABLE scratch.mv                                     | hive.scratch.mv          | fra
+            RefreshMaterializedView | REFRESH MATERIALIZED VIEW scratch.mv             | hive.scratch.mv          | outside its allowed_sites
+            Query               | TABLE scratch.untold                                 | hive.scratch.untold      | does not tell
+            DropTable           | DROP TABLE scratch.untold                            | hive.scratch.untold      | fra
+            RenameTable         | ALTER TABLE scratch.untold RENAME TO q               | hive.scratch.untold hive.scratch.q | fra
             """)
     void aStatementKeepsToTheAllowedSitesOfAllThatItTouches(String type, String sql, String tables, String outcome) {
         for (Bench.FakeCoordinator cluster : Set.of(bench.fra, bench.iad)) {
@@ -111,6 +127,12 @@ class ResidencyTest {
             cluster.views.put("hive.scratch.secret", null);
             cluster.views.put("hive.sales.u", Set.of("hive.us.p"));
             cluster.viewTexts.put("hive.scratch.f", "SELECT * FROM TABLE(pg.system.query('TABLE p'))");
+            cluster.views.put("hive.scratch.mv", Set.of("hive.scratch.mv", "hive.scratch.masked"));
+            cluster.rules.put("ann  hive.scratch.masked", READS_US);
+            cluster.rules.put(
+                    "ann  hive.scratch.byfunction",
+                    new Coordinator.Behind(Set.of(), Set.of("a IN (SELECT * FROM TABLE(pg.system.query('')))")));
+            cluster.rules.put("ann  hive.scratch.untold", null);
         }
         String prepared = "p=" + encoded("SELECT a, b FROM web.c, us.p") + ", long=$zstd:KLUv, open="
                 + encoded("SELECT a, pay FROM web.c");
@@ -134,6 +156,31 @@ class ResidencyTest {
         bench.fra.views.put("hive.scratch.v", Set.of("hive.us.p"));
         assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
                 .endsWith("iad");
+    }
+
+    @Test
+    void aNameThatTheGatewayCannotPlaceIsRefusedWithTheCure() {
+        ObjectNode request = request("Query", "SELECT * FROM TABLE(sequence(1, 3))");
+        request.withObjectProperty("trinoQueryProperties").put("errorMessage", "Name not fully qualified");
+        assertThat(bench.route(request).errors()).singleElement().asString().contains("system.builtin.sequence");
+    }
+
+    @Test
+    @KnownBug("NEW190")
+    void whatASystemTablesRowFilterReadsCounts() {
+        bench.fra.rules.put("ann  system.runtime.queries", READS_US);
+        assertThat(bench.route(request("Query", "", "system.runtime.queries")).routingGroup())
+                .endsWith("iad");
+    }
+
+    @Test
+    void aPostInAnotherRoleDoesNotInheritALease() {
+        bench.fra.rules.put("ann system=ROLE{hr} hive.scratch.t", READS_US);
+        ObjectNode request = request("Query", "TABLE scratch.t", "hive.scratch.t");
+        assertThat(bench.route(request).routingGroup()).endsWith("fra");
+        CompletableFuture<Router.Route> inRole = bench.post(request, Map.of(Router.ROLE, "system=ROLE{hr}"));
+        bench.pass(5);
+        assertThat(inRole.getNow(null).routingGroup()).endsWith("iad");
     }
 
     /** For a view of a table function, Trino lists no table but the view. An empty outcome is a refusal. */
