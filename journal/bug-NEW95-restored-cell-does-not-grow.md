@@ -1,13 +1,15 @@
 # After a restore, the fourth and fifth replicas waited for a checkpoint that nobody had
 
-Status: open
+Status: fixed
 
 Found by a tester that was a model, on real processes. A cell of five was restored from one backup, made when it had three, of a replica that had just been refilled. It served on three voters. The other two said that every checkpoint "is too old", until the next one, after 32 MiB more of log. No decision was seen lost.
 
-**Cause, by reading.** Ratis sends a notice with the leader's first index to a peer that it is adding. Here that is one past the checkpoint that both hold. `CheckpointKeeper.answer` accepts only a committed index that reaches the first, and otherwise wants a later checkpoint. A plain growth may meet the same, which was not tried.
+**Cause.** Ratis sends a notice with the leader's first index to a peer that it is adding. Here that is one past the checkpoint that both hold. `CheckpointKeeper.answer` accepted only a committed index that reaches the first, and otherwise wanted a later checkpoint.
 
-**No fix was tried,** for lack of time. Accepting one index less looks enough for this case. But the leader must then name the term of the entry before its first, which it knows only if its checkpoint is just there. That needs checking for every other refill.
+**Fix.** A replica that is one entry short tells the leader how far it has committed, and looks for a later checkpoint all the same. A leader whose checkpoint is just there knows that entry's term, and sends its log. Any other leader has a later checkpoint, and goes on sending notices until that is copied.
 
-**Meanwhile.** Restore from the backup of a replica that was not lately refilled, which worked in the tester's control.
+**Set aside.** Accepting one index less, and copying nothing. The second kind of leader would then never feed the replica.
 
-**Expected failure.** `RestoreTest.aCellGrowsAgainFromTheBackupOfARefilledReplica`.
+**Tests.** `RestoreTest.aCellGrowsAgainFromTheBackupOfARefilledReplica` failed without the fix. `suchABackupIsRefilledOnceTheOthersHaveALaterCheckpoint` has the second kind of leader. Its first version restored a voter, which got no notice, since its log reached into the leader's.
+
+**Rerun.** It holds, once: all five are ready 4 s after the override.

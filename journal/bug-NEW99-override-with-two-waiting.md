@@ -1,15 +1,15 @@
-# One override does not restart a cell in which two replicas wait
+# One override did not restart a cell in which two replicas waited
 
-Status: open
+Status: fixed
 
 Found by a tester that was a model, on real processes, and in 00a83f6 too. Of three replicas, one stayed dark and two restarted. The override at one exited with 0, but the cell stayed down until the other had been overridden too. Nothing was lost.
 
-**It is a bug.** The manual says that the replica goes on with those that it can reach, and one override is enough when all answer.
+**Cause.** `Recovery` refused for a missing replica before it looked at whether another had been overridden. By reading, a replica on a backup also went on waiting for silent witnesses.
 
-**Cause.** `Recovery.hasHeardEveryone` refuses for a missing replica before it looks at whether another has been overridden.
+**Fix.** Until the cell has a leader, an overridden replica reports which processes answered at the override. Each of those then waits only for the rest of them, and for no witness. That still holds after it has set a foreign folder aside. The field is optional, so a replica of the last release skips it, and needs an override of its own.
 
-**No fix was tried,** for lack of time. Swapping the two checks is not plainly safe: a replica that restarts later, beside one that still reports the override, might skip a missing replica that the operator never gave up. The override would have to say whom it gave up, and for which processes.
+**Set aside.** Swapping the two checks. A replica that starts later, beside one that still reports the override, would skip a missing replica, though the operator never gave up what those two share.
 
-**Meanwhile.** Run the override at each replica that still waits, as [the manual](../docs/storage.md#the-override) now says.
+**Tests.** `RestoreTest.oneOverrideIsEnoughWhileTwoWaitForTheThird` and `andWhileThreeOnBackupsWaitForTwo` failed without the fix. `aReplicaThatStartsAfterAnOverrideStillWaits` guards its limit.
 
-**Expected failure.** `RestoreTest.oneOverrideIsEnoughWhileTwoWaitForTheThird`.
+**Rerun.** It holds, once: the cell is ready 5 s after one override, with its admission.

@@ -3,17 +3,19 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.OperatorOverride;
 import dev.tollgate.replica.store.Position;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -160,18 +162,10 @@ class RestoreTest {
 
     /** The backup's log begins just after its checkpoint. */
     @Test
-    @KnownBug("NEW95")
     void aCellGrowsAgainFromTheBackupOfARefilledReplica() throws Exception {
         try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).foundedWith(3)) {
             cell.start(0, 1, 2);
-            cell.admitUntilPurged(1, 0);
-            cell.admitUntilPurged(2, 0);
-            cell.stop(0);
-            cell.empty(0);
-            for (int replica = 0; replica < 5; replica++) {
-                cell.ownTuning.put(replica, TestCell.PLAIN);
-            }
-            cell.start(0);
+            refillFirst(cell);
             backUp(cell, 5);
             cell.grow();
 
@@ -183,8 +177,37 @@ class RestoreTest {
         }
     }
 
+    /** The leader's log begins there too, but it no longer knows the term of the entry before. */
     @Test
-    @KnownBug("NEW99")
+    void suchABackupIsRefilledOnceTheOthersHaveALaterCheckpoint() throws Exception {
+        try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            refillFirst(cell);
+            backUp(cell, 4);
+            RaftTuning neverPurging = new RaftTuning(40_000, 1000, Duration.ofHours(1), 16 << 20);
+            cell.ownTuning.replaceAll((replica, plain) -> neverPurging);
+            restoreAll(cell, 3, 0);
+            cell.admit("later", 300);
+
+            restore(cell, 3, root.resolve("backup3"));
+            cell.grow();
+
+            cell.awaitAgreement();
+        }
+    }
+
+    private static void refillFirst(TestCell cell) throws IOException {
+        cell.admitUntilPurged(1, 0);
+        cell.admitUntilPurged(2, 0);
+        cell.stop(0);
+        cell.empty(0);
+        for (int replica = 0; replica < 5; replica++) {
+            cell.ownTuning.put(replica, TestCell.PLAIN);
+        }
+        cell.start(0);
+    }
+
+    @Test
     void oneOverrideIsEnoughWhileTwoWaitForTheThird() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
             cell.admit("kept", 1);
@@ -198,6 +221,48 @@ class RestoreTest {
 
             assertSoonReady(cell.get(1));
             cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    /** One of them must first set another cluster's records aside, and no witness answers. */
+    @Test
+    void andWhileThreeOnBackupsWaitForTwo() throws Exception {
+        try (TestCell cell = new TestCell(root.resolve("real"), 5, TestCell.PLAIN, 0)) {
+            try (TestCell twin = new TestCell(root.resolve("twin"), 5, TestCell.PLAIN, 0).startAll()) {
+                twin.awaitAgreement();
+                Backup.take(DataFolder.existing(twin.folder(0)), root.resolve("foreign"));
+            }
+            Files.deleteIfExists(root.resolve("foreign/origin.smile"));
+            cell.startAll().admit("kept", 20);
+            backUp(cell, 2);
+            cell.stopAll();
+            restore(cell, 0, root.resolve("backup0"));
+            restore(cell, 1, root.resolve("backup1"));
+            restore(cell, 2, root.resolve("foreign"));
+            cell.hearing = Hearing.ASKED;
+            cell.start(0, 1, 2);
+
+            OperatorOverride.order(DataFolder.existing(cell.folder(0)), Duration.ofSeconds(30));
+
+            cell.awaitAgreement();
+        }
+    }
+
+    /** The operator has not given up what it may have acknowledged to the missing one. */
+    @Test
+    void aReplicaThatStartsAfterAnOverrideStillWaits() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("kept", 1);
+            cell.awaitAgreement();
+            cell.stopAll();
+            cell.start(0);
+            OperatorOverride.order(DataFolder.existing(cell.folder(0)), Duration.ofSeconds(30));
+            TestCell.awaitTrue(() -> cell.get(0).obstacle() == null);
+
+            cell.start(1);
+
+            cell.assertNobodyLeads();
+            cell.awaitObstacle(1, "must hear from");
         }
     }
 
@@ -219,7 +284,7 @@ class RestoreTest {
         for (int replica = 0; replica < replicas; replica++) {
             restore(cell, replica, root.resolve("backup" + replica));
         }
-        cell.startAll();
+        cell.start(IntStream.range(0, replicas).toArray());
         cell.awaitObstacle(overriddenAt, "backups");
         OperatorOverride.order(DataFolder.existing(cell.folder(overriddenAt)), Duration.ofSeconds(30));
     }

@@ -92,7 +92,10 @@ final class CheckpointKeeper implements AutoCloseable {
             return installed;
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(NOTICE_PAUSE_MS));
-        return reply(notice, term, IN_PROGRESS, -1);
+        // One entry short is enough if the leader still knows that entry's term. If not, it goes on sending notices.
+        return committed == first - 1
+                ? reply(notice, term, ALREADY_INSTALLED, committed)
+                : reply(notice, term, IN_PROGRESS, -1);
     }
 
     /** Ratis empties its writer's queue and moves its indexes, so the writer must have nothing left to do. */

@@ -44,10 +44,16 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param votesFor the shortest log that it would vote for, or null if it does not vote yet
      * @param restored its folder has no seal: it is new, a copy or damaged, and has not caught up since
      * @param acceptsLoss the operator has overridden the rule there, and the cell has had no leader since
+     * @param goesOnWith while it accepts a loss, the incarnation of each other replica that answered at the override
      * @param torn its seal holds, but it found a bad last record after a power loss, and has not caught up since
      */
     record Readiness(
-            @Nullable Position votesFor, boolean mayStand, boolean restored, boolean acceptsLoss, boolean torn) {}
+            @Nullable Position votesFor,
+            boolean mayStand,
+            boolean restored,
+            boolean acceptsLoss,
+            @Nullable Map<String, Long> goesOnWith,
+            boolean torn) {}
 
     /**
      * Its contact with a leader.

@@ -1,6 +1,7 @@
 package dev.tollgate.replica.raft;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import dev.tollgate.replica.raft.PeerStatus.Details;
 import dev.tollgate.replica.raft.RestartRule.Floor;
@@ -14,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +43,9 @@ final class Recovery {
     private static final long OVERRIDE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(7);
     private static final String OVERRIDE = " To go on without them, run: tollgate replica override";
 
+    /** Who must answer if no leader does. */
+    private record Awaited(Set<String> others, boolean witnesses) {}
+
     private final long startedNanos = System.nanoTime();
     private final LocalLog log;
     private final RestartRule rule;
@@ -50,6 +56,10 @@ final class Recovery {
     private final DataFolder data;
     private final Seal seal;
     private final LoggedTerms terms;
+
+    /** A process has a second one once it has set its records aside. */
+    private final Set<Long> ownIncarnations = new HashSet<>();
+
     private Map<String, PeerStatus> firstRound = Map.of();
     private long firstRoundNanos;
     private @Nullable Position newEntry;
@@ -58,6 +68,7 @@ final class Recovery {
     private volatile boolean stranger;
     private volatile boolean owesOverride;
     private volatile long overriddenInTerm = -1;
+    private volatile Map<String, Long> goesOnWith = Map.of();
     private volatile String obstacle = "it has just started";
 
     Recovery(
@@ -80,6 +91,7 @@ final class Recovery {
         this.founding = founding;
         this.data = data;
         founder = Files.exists(data.founderMark());
+        ownIncarnations.add(roster.incarnation());
     }
 
     /** Why the replica has not caught up. */
@@ -90,7 +102,12 @@ final class Recovery {
     PeerStatus.Readiness readiness() {
         boolean acceptsLoss = log.last().term() < overriddenInTerm && rule.floorTerm() >= overriddenInTerm;
         return new PeerStatus.Readiness(
-                rule.votesFor(), rule.mayStand(log.term() + 1), !seal.holds(), acceptsLoss, seal.isTorn());
+                rule.votesFor(),
+                rule.mayStand(log.term() + 1),
+                !seal.holds(),
+                acceptsLoss,
+                acceptsLoss ? goesOnWith : null,
+                seal.isTorn());
     }
 
     /** Whether it can go on only without its records. */
@@ -101,6 +118,7 @@ final class Recovery {
     /** Goes on from where this replica was before it set its records aside. */
     void takeOver(Recovery before) {
         owesOverride = before.owesOverride;
+        ownIncarnations.addAll(before.ownIncarnations);
     }
 
     /** Whether it has taken the operator's order, and has yet to carry it out. */
@@ -112,8 +130,10 @@ final class Recovery {
         if (!rule.knowsFloor() && !stranger) {
             members.others().forEach(poller::poll);
             Map<String, PeerStatus> heard = heardSince(members, startedNanos);
-            Floor floor = knowsEveryVoter(members, heard) && takeName(members, heard)
-                    ? findFloor(members, counted(heard))
+            Awaited awaited = awaited(members, heard);
+            heard.keySet().retainAll(awaited.others);
+            Floor floor = knowsEveryVoter(members, heard) && takeName(members, awaited, heard)
+                    ? findFloor(members, awaited, counted(heard))
                     : null;
             if (floor != null && !stranger) {
                 learn(floor);
@@ -129,6 +149,27 @@ final class Recovery {
         }
     }
 
+    /**
+     * An override at another replica holds for the processes that answered it, and for no later one: the replica
+     * may have acknowledged records in between. It is not needed beside a leader.
+     */
+    private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
+        Set<String> everyone = Set.copyOf(members.others());
+        if (heard.values().stream().anyMatch(PeerStatus::leads)) {
+            return new Awaited(everyone, true);
+        }
+        for (Map.Entry<String, PeerStatus> one : heard.entrySet()) {
+            Map<String, Long> answered = one.getValue().details().readiness().goesOnWith();
+            if (answered != null && ownIncarnations.contains(answered.get(members.self()))) {
+                Set<String> others = new HashSet<>(answered.keySet());
+                others.add(one.getKey());
+                others.remove(members.self());
+                return new Awaited(heard.keySet().equals(everyone) ? everyone : others, false);
+            }
+        }
+        return new Awaited(everyone, true);
+    }
+
     private boolean hasSyncedFloor() {
         return log.syncedIndex()
                 >= Math.min(rule.floorPosition().index(), log.last().index());
@@ -140,8 +181,8 @@ final class Recovery {
     }
 
     /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
-    private boolean takeName(Members members, Map<String, PeerStatus> heard) throws IOException {
-        boolean enough = heard.size() == members.others().size()
+    private boolean takeName(Members members, Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
+        boolean enough = heard.size() == awaited.others.size()
                 || (2 * heard.size() > members.size() && heard.values().stream().anyMatch(PeerStatus::leads));
         if (enough && !roster.holdsName()) {
             roster.takeName();
@@ -191,12 +232,16 @@ final class Recovery {
         owesOverride = stranger;
         if (!stranger) {
             Floor floor = highest(withoutStrangers(heard, provenance));
+            goesOnWith = heard.entrySet().stream()
+                    .collect(toUnmodifiableMap(
+                            Map.Entry::getKey, one -> one.getValue().incarnation()));
             overriddenInTerm = witnesses.termAfterLoss(floor.term());
             learn(new Floor(overriddenInTerm, floor.position(), floor.voters()));
         }
     }
 
-    private @Nullable Floor findFloor(Members members, Map<String, PeerStatus> heard) throws IOException {
+    private @Nullable Floor findFloor(Members members, Awaited awaited, Map<String, PeerStatus> heard)
+            throws IOException {
         boolean overridden = heard.values().stream()
                 .anyMatch(one -> one.details().readiness().acceptsLoss());
         Provenance provenance = provenance(members, heard, overridden);
@@ -209,7 +254,7 @@ final class Recovery {
         }
         Collection<PeerStatus> ours = withoutStrangers(heard, provenance);
         Floor floor = fromLeader(members, ours);
-        if (floor == null && hasHeardEveryone(members, heard, overridden)) {
+        if (floor == null && hasHeardEveryone(members, awaited, heard, overridden)) {
             floor = highest(ours);
         }
         stranger = floor != null && provenance.isStranger(members.self());
@@ -260,8 +305,9 @@ final class Recovery {
     }
 
     /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */
-    private boolean hasHeardEveryone(Members members, Map<String, PeerStatus> heard, boolean overridden) {
-        if (heard.size() < members.others().size()) {
+    private boolean hasHeardEveryone(
+            Members members, Awaited awaited, Map<String, PeerStatus> heard, boolean overridden) {
+        if (heard.size() < awaited.others.size()) {
             return false;
         }
         if (!firstRound.keySet().equals(heard.keySet())
@@ -272,6 +318,7 @@ final class Recovery {
             firstRoundNanos = System.nanoTime();
         }
         Map<String, PeerStatus> second = counted(heardSince(members, firstRoundNanos));
+        second.keySet().retainAll(awaited.others);
         if (!second.equals(heard)) {
             return false;
         }
@@ -283,7 +330,7 @@ final class Recovery {
             obstacle = loss;
             return false;
         }
-        return hasHeardWitnesses(second.values());
+        return !awaited.witnesses || hasHeardWitnesses(second.values());
     }
 
     private boolean hasHeardWitnesses(Collection<PeerStatus> heard) {
@@ -295,8 +342,9 @@ final class Recovery {
                 (allStarting || oneLost) && !(founder && log.last().equals(Position.NONE));
         Hearing hearing = witnesses.hearing();
         if (needsEnough && hearing == Hearing.ASKED) {
-            obstacle = "the cell is starting, and no node has answered that would know if its disks had gone"
-                    + " back in time. Start the agents of the cell's sites, or mend the network." + OVERRIDE;
+            obstacle = "the cell is starting, and no node has answered that would know if its disks had gone back in"
+                    + " time. If this lasts for a minute, start the agents of the cell's sites, or mend the network."
+                    + OVERRIDE;
         }
         return hearing == Hearing.ENOUGH || (hearing == Hearing.ASKED && !needsEnough);
     }

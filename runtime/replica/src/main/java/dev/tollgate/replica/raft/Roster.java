@@ -65,6 +65,10 @@ final class Roster {
         }
     }
 
+    long incarnation() {
+        return incarnation;
+    }
+
     boolean isLatest(String name, long process) {
         Start latest = known.get(name);
         return latest == null || latest.incarnation() == process;
