@@ -7,7 +7,7 @@ an agent was dead, or a fenced cell's replica had stood at one of its sites. No 
 
 **Cause.** Earlier releases stored no sightings, so the cell waited for every node at its own sites. And an old folder does not say which those are until its log is applied.
 
-**Fix.** Until the cell reaches feature level 2, one agent's answer is enough, after the others have had their two seconds. From then on, only agents are awaited, and never other cells' replicas.
+**Fix.** Until the cell reaches feature level 2, one agent's answer is enough, after the others have had their time. From then on, only agents are awaited, and never other cells' replicas.
 
 **Set aside.** Half of the founding sites. That leaves a cell down that has retired most of them.
 

@@ -21,7 +21,10 @@ import java.util.stream.Stream;
  */
 final class WitnessCall {
     /** Enough to dial the other side of the world. Only a cell without a leader waits, and only for a silent node. */
-    private static final long WAIT_MS = 2000;
+    static final long WAIT_MS = 2000;
+
+    /** Enough for a node to start, or a route to settle. Those that have restarted may be as far back as the cell. */
+    static final long WAIT_AFTER_RESTARTS_MS = 30_000;
 
     private static final long LOOK_MS = 50;
     private static final int LOOKS_PER_CALL = 10;
@@ -46,11 +49,11 @@ final class WitnessCall {
             Supplier<Optional<OtherSites.Names>> otherSites,
             Consumer<String> call,
             Consumer<Hearing> tell) {
-        long deadlineMs = Monotonic.millis() + WAIT_MS;
+        long startedMs = Monotonic.millis();
         // On the loop, since a timer that is set from another thread may fire before it can be cancelled.
         vertx.runOnContext(started -> vertx.setPeriodic(0, LOOK_MS, timer -> {
             List<Peer> nodes = listed.get();
-            Hearing hearing = hearing(nodes, otherSites.get(), Monotonic.millis() > deadlineMs);
+            Hearing hearing = hearing(nodes, otherSites.get(), Monotonic.millis() - startedMs);
             tell.accept(hearing);
             if (hearing == Hearing.ENOUGH) {
                 vertx.cancelTimer(timer);
@@ -66,26 +69,31 @@ final class WitnessCall {
 
     /**
      * Waiting for every node would let any dead machine keep the cell down after a power failure. So a silent one is given
-     * up once another has run throughout, or half of the cell's sites have told what they had stored. If none of its own
-     * agents is silent, there is nobody left who is likely to know more.
+     * up once another has run throughout. After a longer wait, it is also enough that half of the cell's sites have told
+     * what they had stored, or that none of its own agents is silent.
      *
      * @param otherSites empty in a cell that is not yet upgraded. Its agents may have stored nothing, and it does not know
      *     which of them are gone for good, so one is enough.
      */
-    Hearing hearing(List<Peer> nodes, Optional<OtherSites.Names> otherSites, boolean timeIsUp) {
+    Hearing hearing(List<Peer> nodes, Optional<OtherSites.Names> otherSites, long waitedMs) {
         if (nodes.stream().allMatch(this::isHeard)) {
             return Hearing.ENOUGH;
         }
-        if (!timeIsUp) {
+        if (waitedMs < WAIT_MS) {
             return Hearing.NOT_YET;
+        }
+        if (heard.containsValue(Memory.LIVE)) {
+            return Hearing.ENOUGH;
+        }
+        if (waitedMs < WAIT_AFTER_RESTARTS_MS) {
+            return Hearing.ASKED;
         }
         List<Peer> agents =
                 nodes.stream().filter(node -> node.role() == Role.AGENT).toList();
-        boolean enough = heard.containsValue(Memory.LIVE)
-                || otherSites
-                        .map(others -> hasHeardOwnSites(agents, others.notOwn())
-                                || hasHeardOwnSites(agents, others.notOwnOrInherited()))
-                        .orElseGet(() -> agents.stream().anyMatch(this::isHeard));
+        boolean enough = otherSites
+                .map(others -> hasHeardOwnSites(agents, others.notOwn())
+                        || hasHeardOwnSites(agents, others.notOwnOrInherited()))
+                .orElseGet(() -> agents.stream().anyMatch(this::isHeard));
         return enough ? Hearing.ENOUGH : Hearing.ASKED;
     }
 

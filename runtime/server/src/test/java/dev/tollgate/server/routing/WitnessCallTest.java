@@ -21,60 +21,75 @@ class WitnessCallTest {
             .map(site -> new NodeConfig.Peer(site, NodeConfig.Role.AGENT, site, null, "127.0.0.1:1", null, null))
             .toList();
 
+    private static final long TIME_IS_UP = WitnessCall.WAIT_AFTER_RESTARTS_MS;
+
     private final WitnessCall call = new WitnessCall();
 
     @Test
     void silenceIsNotEnoughNorIsANodeThatRestartedWithTheCell() {
-        assertThat(hearing(false)).isEqualTo(Hearing.NOT_YET);
-        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+        assertThat(hearing(0)).isEqualTo(Hearing.NOT_YET);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ASKED);
 
         call.heard("a", Memory.NONE);
 
-        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ASKED);
     }
 
     @Test
     void oneThatRemembersIsEnoughOnceTheOthersHaveHadTheirTime() {
         call.heard("far", Memory.LIVE);
 
-        assertThat(hearing(false)).isEqualTo(Hearing.NOT_YET);
-        assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
+        assertThat(hearing(0)).isEqualTo(Hearing.NOT_YET);
+        assertThat(hearing(WitnessCall.WAIT_MS)).isEqualTo(Hearing.ENOUGH);
+    }
+
+    @Test
+    void aSlowNodeIsAwaitedIfAllThatAnswerHaveRestarted() {
+        Stream.of("a", "b", "c").forEach(node -> call.heard(node, Memory.STORED));
+
+        assertThat(hearing(20_000)).isEqualTo(Hearing.ASKED);
+        assertThat(call.hearing(NODES, Optional.empty(), 20_000)).isEqualTo(Hearing.ASKED);
+
+        call.heard("far", Memory.STORED);
+
+        assertThat(hearing(20_000)).isEqualTo(Hearing.ENOUGH);
     }
 
     @Test
     void ifAllAnswerNothingIsAwaited() {
         NODES.forEach(node -> call.heard(node.name(), Memory.NONE));
 
-        assertThat(hearing(false)).isEqualTo(Hearing.ENOUGH);
+        assertThat(hearing(0)).isEqualTo(Hearing.ENOUGH);
     }
 
     @Test
     void aSilentNodeIsAwaitedWhileItIsTheOnlyOneThatMayRemember() {
         Stream.of("a", "b", "far").forEach(node -> call.heard(node, Memory.NONE));
 
-        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ASKED);
     }
 
     @Test
     void afterAPowerFailureADeadMachineIsNotAwaitedOnceHalfOfTheSitesHaveToldWhatTheyStored() {
         call.heard("a", Memory.STORED);
         call.heard("far", Memory.STORED);
-        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ASKED);
 
         call.heard("b", Memory.STORED);
-        assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ENOUGH);
     }
 
     @Test
     void norIsAnotherCellsNode() {
         Stream.of("a", "b", "c").forEach(node -> call.heard(node, Memory.NONE));
 
-        assertThat(hearing(true)).isEqualTo(Hearing.ENOUGH);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ENOUGH);
     }
 
     @Test
     void aCellWithNoSiteOfItsOwnCountsAll() {
-        assertThat(call.hearing(NODES, notOwn("a", "b", "c", "far"), true)).isEqualTo(Hearing.ASKED);
+        assertThat(call.hearing(NODES, notOwn("a", "b", "c", "far"), TIME_IS_UP))
+                .isEqualTo(Hearing.ASKED);
     }
 
     @Test
@@ -94,7 +109,8 @@ class WitnessCallTest {
     }
 
     private Hearing hearingWithTwoInherited() {
-        return call.hearing(NODES, Optional.of(new OtherSites.Names(Set.of("far"), Set.of("far", "a", "b"))), true);
+        return call.hearing(
+                NODES, Optional.of(new OtherSites.Names(Set.of("far"), Set.of("far", "a", "b"))), TIME_IS_UP);
     }
 
     @Test
@@ -103,18 +119,18 @@ class WitnessCallTest {
                 new NodeConfig.Peer("lost", NodeConfig.Role.REPLICA, "a", "sa", "127.0.0.1:1", "127.0.0.1:2", null);
         Stream.of("a", "b", "c").forEach(node -> call.heard(node, Memory.NONE));
 
-        assertThat(call.hearing(Stream.concat(NODES.stream(), Stream.of(lost)).toList(), notOwn("far"), true))
+        assertThat(call.hearing(Stream.concat(NODES.stream(), Stream.of(lost)).toList(), notOwn("far"), TIME_IS_UP))
                 .isEqualTo(Hearing.ENOUGH);
     }
 
     @Test
     void aCellThatIsNotYetUpgradedWaitsForOneAgent() {
-        assertThat(call.hearing(NODES, Optional.empty(), true)).isEqualTo(Hearing.ASKED);
+        assertThat(call.hearing(NODES, Optional.empty(), TIME_IS_UP)).isEqualTo(Hearing.ASKED);
 
         call.heard("a", Memory.NONE);
 
-        assertThat(call.hearing(NODES, Optional.empty(), false)).isEqualTo(Hearing.NOT_YET);
-        assertThat(call.hearing(NODES, Optional.empty(), true)).isEqualTo(Hearing.ENOUGH);
+        assertThat(call.hearing(NODES, Optional.empty(), 0)).isEqualTo(Hearing.NOT_YET);
+        assertThat(call.hearing(NODES, Optional.empty(), TIME_IS_UP)).isEqualTo(Hearing.ENOUGH);
     }
 
     /** The machines that answer were rolled back whole. They say just what they would after a power failure. */
@@ -123,7 +139,7 @@ class WitnessCallTest {
     void aSilentNodeIsAwaitedThoughTheOthersHaveStoredSomething() {
         Stream.of("a", "b", "far").forEach(node -> call.heard(node, Memory.STORED));
 
-        assertThat(hearing(true)).isEqualTo(Hearing.ASKED);
+        assertThat(hearing(TIME_IS_UP)).isEqualTo(Hearing.ASKED);
     }
 
     @Test
@@ -137,7 +153,7 @@ class WitnessCallTest {
         return Optional.of(new OtherSites.Names(Set.of(sites), Set.of(sites)));
     }
 
-    private Hearing hearing(boolean timeIsUp) {
-        return call.hearing(NODES, notOwn("far"), timeIsUp);
+    private Hearing hearing(long waitedMs) {
+        return call.hearing(NODES, notOwn("far"), waitedMs);
     }
 }
