@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,17 +96,19 @@ class VotersTest {
     @Test
     void aLeaderThatIsElectedDuringTheGrowthStillNeedsTheFounders() throws IOException {
         try (TestCell cell = foundedByThree()) {
-            int leader = cell.leader();
-            List<Integer> others = List.of((leader + 1) % 3, (leader + 2) % 3);
+            List<Relay> toNewcomer =
+                    Stream.of(0, 1, 2).map(founder -> cell.proxy(founder, 3)).toList();
             cell.admit("early-entry", 1);
-            cell.proxy(leader, 3).ban("early-entry");
+            toNewcomer.forEach(relay -> relay.ban("early-entry"));
             cell.grow();
-            TestCell.awaitTrue(cell.proxy(leader, 3)::hasEnforcedBan);
+            int leader = TestCell.await(() ->
+                    cell.findLeader().filter(founder -> toNewcomer.get(founder).hasEnforcedBan()));
 
+            List<Integer> others = List.of((leader + 1) % 3, (leader + 2) % 3);
             others.forEach(founder -> cell.setCut(founder, true));
             others.forEach(founder -> cell.proxy(leader, founder).ban("late-entry"));
             cell.get(leader).request(new Request.Submit(Samples.query("late-entry"), 10_000), answer -> {});
-            cell.proxy(leader, 3).ban(null);
+            toNewcomer.forEach(relay -> relay.ban(null));
             TestCell.awaitTrue(() -> cell.get(3).obstacle() == null || !leads(cell, leader));
             TestCell.awaitTrue(() -> !leads(cell, leader));
 
