@@ -3,19 +3,21 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.replica.raft.RaftTuning;
-import dev.tollgate.testing.KnownBug;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SlowVotesTest {
     /** Longer than a first election may take. */
     private static final long VOTE_MS = 1700;
+
+    private static final long SYNC_MS = 600;
 
     @TempDir
     Path root;
@@ -38,7 +40,6 @@ class SlowVotesTest {
     }
 
     @Test
-    @KnownBug("NEW86")
     void theyHandTheLeadBackInOneElection() throws Exception {
         RaftTuning eager = new RaftTuning(32 << 20, 6, Duration.ofSeconds(2), 16 << 20);
         try (TestCell cell = new TestCell(root, 3, eager, 0).startAll()) {
@@ -58,8 +59,50 @@ class SlowVotesTest {
         }
     }
 
+    @Test
+    void aLeaderLogsNothingUntilItsSlowSuccessorHasStood() throws Exception {
+        RaftTuning eager = new RaftTuning(32 << 20, 6, Duration.ofSeconds(3), 16 << 20);
+        try (TestCell cell = new TestCell(root, 3, eager, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.decideWithout(List.of(0), "without");
+            long term = cell.get(cell.leader()).committed().term();
+            slowDownSyncs(cell.get(0));
+            slowDownVotes(cell.get(0), true);
+
+            cell.cutOff(List.of());
+
+            TestCell.awaitTrue(() -> {
+                cell.admit("busy" + cell.admitted().size() + "-", 1);
+                return cell.get(0).committed().term() > term;
+            });
+            assertThat(cell.get(0).committed().term() - term)
+                    .as("the terms that a hand-back took")
+                    .isEqualTo(1);
+            assertThat(cell.leader()).isZero();
+        }
+    }
+
+    private static void slowDownSyncs(Replica replica) throws Exception {
+        Object writer = Internals.read(Internals.division(replica).getRaftLog(), "fileLogWorker");
+        Object machine = Internals.read(writer, "stateMachine");
+        Object slow = Proxy.newProxyInstance(
+                StateMachine.class.getClassLoader(),
+                new Class<?>[] {StateMachine.class},
+                (proxy, method, arguments) -> {
+                    if (method.getName().equals("data")) {
+                        Thread.sleep(SYNC_MS);
+                    }
+                    return method.invoke(machine, arguments);
+                });
+        Internals.field(writer, "stateMachine").set(writer, slow);
+    }
+
     /** A candidate's vote for itself stays quick, since it would only make the test longer. */
     private static void slowDownVotes(Replica replica) throws Exception {
+        slowDownVotes(replica, false);
+    }
+
+    private static void slowDownVotes(Replica replica, boolean forItself) throws Exception {
         RaftServer.Division division = Internals.division(replica);
         Object state = Internals.read(division, "state");
         Object log = division.getRaftLog();
@@ -69,7 +112,7 @@ class SlowVotesTest {
                     Object votedFor = Internals.read(state, "votedFor");
                     if (method.getName().equals("getMetadataFile")
                             && votedFor != null
-                            && !votedFor.equals(division.getId())) {
+                            && votedFor.equals(division.getId()) == forItself) {
                         Thread.sleep(VOTE_MS);
                     }
                     return method.invoke(storage, arguments);

@@ -40,6 +40,9 @@ final class ElectionTimer {
     /** A longer gap between two steps means that this process was held up. */
     private static final long STALL_MS = 600;
 
+    /** A leader's chosen successor has no rival to split the vote with, so it can wait for slow disks from the start. */
+    private static final int TAKE_OVER_PATIENCE = 8;
+
     private static final long CALM_STEP_MS = 100;
     private static final long ALERT_STEP_MS = 10;
     private static final long ALERT_MS = 3000;
@@ -65,7 +68,7 @@ final class ElectionTimer {
     boolean grantsPreVote(long term) {
         boolean due = term == dueTerm && votesUnderWay.get() == 0;
         if (due) {
-            allowElection(term);
+            allowElection(term, 1);
         }
         return due;
     }
@@ -75,10 +78,24 @@ final class ElectionTimer {
         return term <= allowedTerm;
     }
 
-    void allowElection(long term) {
+    /** Runs a leader's order to stand. */
+    <T> T takeOver(CheckedSupplier<T, IOException> order) throws IOException {
+        allowElection(log.term() + 1, TAKE_OVER_PATIENCE);
+        try {
+            return order.get();
+        } finally {
+            // Ratis's own timer would go by the longer time too.
+            if (!log.division().getInfo().isCandidate()) {
+                RatisSettings.stopLengtheningElections(log.division());
+            }
+        }
+    }
+
+    private void allowElection(long term, int leastPatience) {
         contact.awaitElection(term);
-        if (contact.patience() > 1) {
-            RatisSettings.lengthenElections(log.division(), contact.patience());
+        int patience = Math.max(leastPatience, contact.patience());
+        if (patience > 1) {
+            RatisSettings.lengthenElections(log.division(), patience);
         }
         allowedTerm = term;
     }
@@ -145,7 +162,7 @@ final class ElectionTimer {
                         "Starting the election of term {}, {} ms after the last sign of a leader.",
                         term + 1,
                         own.silenceMs());
-                allowElection(term + 1);
+                allowElection(term + 1, 1);
                 log.standNow();
             }
         }

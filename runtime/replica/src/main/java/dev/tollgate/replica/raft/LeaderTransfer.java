@@ -12,7 +12,15 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderTransfer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTransfer.class);
-    private static final long TIMEOUT_MS = 1500;
+
+    /** The leader logs nothing until a transfer ends or times out. So one to a replica that dies must not take long. */
+    private static final long LEAST_TIMEOUT_MS = 1500;
+
+    /**
+     * A poll waits for a sync. The successor needs two to catch up, and two to store its term. A leader that logged again
+     * before that was over would make it lose the election.
+     */
+    private static final int POLLS_IN_A_TRANSFER = 5;
 
     /** A preferred replica whose poll takes longer is not keeping up. */
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -24,6 +32,7 @@ final class LeaderTransfer {
     private long askedNanos = steadySinceNanos;
     private long committedWhenAsked;
     private long incarnation;
+    private long slowestPollNanos;
 
     LeaderTransfer(Duration probation, LocalLog log, StatusPoller poller) {
         this.probation = probation;
@@ -36,7 +45,7 @@ final class LeaderTransfer {
         String preferred = members.preferred();
         long now = System.nanoTime();
         if (!log.division().getInfo().isLeaderReady() || members.self().equals(preferred)) {
-            steadySinceNanos = now;
+            startOver(now);
             return;
         }
         PeerStatus status = poller.statusSince(preferred, askedNanos);
@@ -44,16 +53,26 @@ final class LeaderTransfer {
             poller.poll(preferred);
             return;
         }
+        StatusPoller.Poll poll = poller.latest(preferred);
+        if (poll != null) {
+            slowestPollNanos = Math.max(slowestPollNanos, poll.answeredNanos() - poll.askedNanos());
+        }
         if (status == null || !keepsUp(status)) {
-            steadySinceNanos = now;
+            startOver(now);
         } else if (now - steadySinceNanos >= (calm ? 1 : 2) * probation.toNanos()) {
-            steadySinceNanos = now;
+            long pollMs = TimeUnit.NANOSECONDS.toMillis(Math.min(slowestPollNanos, ANSWER_NANOS));
+            startOver(now);
             LOG.info("Handing the lead back to {}.", preferred);
-            log.transferLeadership(preferred, TIMEOUT_MS);
+            log.transferLeadership(preferred, Math.max(LEAST_TIMEOUT_MS, POLLS_IN_A_TRANSFER * pollMs));
         }
         committedWhenAsked = log.division().getRaftLog().getLastCommittedIndex();
         askedNanos = System.nanoTime();
         poller.poll(preferred);
+    }
+
+    private void startOver(long now) {
+        steadySinceNanos = now;
+        slowestPollNanos = 0;
     }
 
     private boolean keepsUp(PeerStatus status) {
