@@ -39,6 +39,9 @@ interface Coordinator {
     /** It may fail, so the caller repeats it while the query is listed. */
     void kill(String queryId, String why);
 
+    /** The ID of the transaction that the query began. Fails if it began none. */
+    CompletableFuture<String> transactionStartedBy(String queryId);
+
     /** Whether the router may view and kill that user's queries. Trino silently leaves any others out of its list. */
     CompletableFuture<Boolean> shows(String user);
 

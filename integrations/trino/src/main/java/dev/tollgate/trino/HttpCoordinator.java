@@ -96,6 +96,11 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<String> transactionStartedBy(String queryId) {
+        return standard(probes.transactionStartedBy(queryId));
+    }
+
+    @Override
     public CompletableFuture<Boolean> shows(String user) {
         return standard(probes.shows(user));
     }

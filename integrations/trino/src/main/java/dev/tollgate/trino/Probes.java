@@ -1,5 +1,7 @@
 package dev.tollgate.trino;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tollgate.trino.Coordinator.Behind;
@@ -71,6 +73,13 @@ final class Probes {
                         .compose(seen -> seen.status() == 403
                                 ? Future.succeededFuture(false)
                                 : mayKill(failed, json(seen.ok()), user)));
+    }
+
+    Future<String> transactionStartedBy(String queryId) {
+        return Future.succeededFuture(queryId)
+                .compose(this::info)
+                .map(reply -> requireNonNull(
+                        json(reply.ok()).path("startedTransactionId").textValue()));
     }
 
     Future<Behind> behind(String name) {

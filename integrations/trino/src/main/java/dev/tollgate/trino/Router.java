@@ -1,6 +1,7 @@
 package dev.tollgate.trino;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.TollgateException;
@@ -81,12 +82,16 @@ final class Router {
             StatementNames names,
             Residency residency,
             StartGate.Sender sender,
-            boolean ofTransaction,
+            String transaction,
             Map<String, String> headers,
             CompletableFuture<?> hungUp) {
         /** The same for the same statement from the same sender. */
         String ticket() {
             return TICKET_PREFIX + Statement.digestOf(sender.address() + " " + statement.digest());
+        }
+
+        boolean ofTransaction() {
+            return statement.isOfTransaction(transaction);
         }
     }
 
@@ -156,6 +161,12 @@ final class Router {
             JsonNode statistics = event.path("statistics");
             Actual actual = actual(statistics);
             leases.complete(id, actual);
+            if (event.path("metadata").path("updateType").asText().equals("START TRANSACTION")) {
+                var unused = watch(transactionSite())
+                        .coordinator
+                        .transactionStartedBy(queryId)
+                        .thenAccept(gate::vouchForTransaction);
+            }
             boolean finished =
                     event.path("metadata").path("queryState").asText().equals("FINISHED");
             learner.ended(id, finished, actual, seconds(statistics.path("wallTime")));
@@ -186,12 +197,13 @@ final class Router {
         }
         Residency rules = residency();
         StatementNames names = StatementNames.of(statement, rules.catalog());
-        boolean ofTransaction = statement.isOfTransaction(headers.apply(TRANSACTION));
-        List<String> able = names.allowedAmong(ofTransaction ? transactionSite(sites) : sites, rules);
+        String transaction = requireNonNullElse(headers.apply(TRANSACTION), "").strip();
+        List<String> able =
+                names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
         Post post =
-                new Post(statement, names, rules, sender, ofTransaction, headersFor(statement.user(), headers), hungUp);
+                new Post(statement, names, rules, sender, transaction, headersFor(statement.user(), headers), hungUp);
         for (String site : able) {
             CompletableFuture<@Nullable String> earlier = watch(site).inherit(statement.digest());
             if (earlier != null) {
@@ -227,8 +239,12 @@ final class Router {
     }
 
     /** Only the cluster that began a transaction knows it, and nothing tells the router which one that was. */
-    private List<String> transactionSite(List<String> usable) {
-        String site = config.clusters().get(0).site();
+    private String transactionSite() {
+        return config.clusters().get(0).site();
+    }
+
+    private List<String> forTransactions(List<String> usable) {
+        String site = transactionSite();
         if (!usable.contains(site)) {
             throw new RoutingRefusal("Transactions run at " + site + ", whose cluster cannot be used now.");
         }
@@ -239,7 +255,7 @@ final class Router {
         return leases.capacities()
                 .thenCompose(capacities -> enter(post, able, capacities))
                 // A failure at Trino would abort the transaction, and Trino checks no property when one starts.
-                .exceptionallyCompose(fault -> Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction
+                .exceptionallyCompose(fault -> Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction()
                         ? CompletableFuture.completedFuture(sendToFail(post, able.get(0)))
                         : CompletableFuture.failedFuture(fault));
     }
@@ -259,7 +275,12 @@ final class Router {
                 sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
         Fitness fitness = new Fitness(post.statement, post.names, post.residency, this::watch);
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
-        return gate.enter(capacities.share(at.apply(able).cores(), able), post.sender, post.ticket(), maxWait)
+        return gate.enter(
+                        capacities.share(at.apply(able).cores(), able),
+                        post.sender,
+                        post.ticket(),
+                        post.transaction,
+                        maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
                         .thenCompose(fitness::among)
                         .thenCompose(fit -> admit(at.apply(fit), post, pass))

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what statements hold before they start. The gateway asks before Trino checks credentials, so until then a
- * statement may be anybody's. First goes one that Trino has vouched for, then those of senders whose statements do
+ * statement may be anybody's. First goes one that Trino has vouched for or whose transaction it began, then those of senders whose statements do
  * start, and then of those that have posted least.
  */
 final class StartGate {
@@ -55,7 +55,8 @@ final class StartGate {
         private final long arrivedNanos = nanos.getAsLong();
         private final Sender sender;
         private final Duration patience;
-        private final boolean vouched;
+        private final boolean hasTicket;
+        private final String transaction;
 
         /** How many posts of its sender, and of its address, were here when it came. */
         private final long ownAhead;
@@ -67,8 +68,9 @@ final class StartGate {
         /** Null until it is admitted. It then counts at every site. */
         private @Nullable String site;
 
-        private Pass(double share, Sender sender, Duration patience, boolean vouched) {
-            this.vouched = vouched;
+        private Pass(double share, Sender sender, Duration patience, boolean hasTicket, String transaction) {
+            this.hasTicket = hasTicket;
+            this.transaction = transaction;
             this.share = share;
             this.sender = sender;
             this.patience = patience;
@@ -90,7 +92,8 @@ final class StartGate {
 
         void started() {
             synchronized (StartGate.this) {
-                neverStarted();
+                leave();
+                proven.remove(sender);
                 remember(proven, sender);
             }
         }
@@ -99,6 +102,7 @@ final class StartGate {
             synchronized (StartGate.this) {
                 leave();
                 proven.remove(sender);
+                transactions.remove(transaction);
             }
         }
 
@@ -106,6 +110,11 @@ final class StartGate {
             synchronized (StartGate.this) {
                 out.remove(this);
             }
+        }
+
+        /** A transaction may become known only after its first statement has come. */
+        private boolean vouched() {
+            return hasTicket || transactions.contains(transaction);
         }
 
         private boolean isOlderThan(Duration age) {
@@ -124,7 +133,10 @@ final class StartGate {
     /** The tickets of posts that were turned away, and whose credentials Trino then took. Each is good for one post. */
     private final Set<String> tickets = new LinkedHashSet<>();
 
-    private final Comparator<Pass> order = Comparator.<Pass, Boolean>comparing(pass -> !pass.vouched)
+    /** Trino gives a transaction's ID only to a client whose credentials it took, and nobody can guess it. */
+    private final Set<String> transactions = new LinkedHashSet<>();
+
+    private final Comparator<Pass> order = Comparator.<Pass, Boolean>comparing(pass -> !pass.vouched())
             .thenComparing(pass -> !proven.contains(pass.sender))
             .thenComparingLong(pass -> pass.ownAhead)
             .thenComparingLong(pass -> pass.addressAhead);
@@ -139,13 +151,25 @@ final class StartGate {
         remember(tickets, ticket);
     }
 
-    /** {@code share} is the most of any site's cores that the statement could hold. It may wait for {@code maxWait}. */
-    CompletableFuture<Pass> enter(double share, Sender sender, String ticket, Duration maxWait) {
+    /** Its posts go first, until one of them does not start. */
+    synchronized void vouchForTransaction(String id) {
+        remember(transactions, id);
+    }
+
+    /**
+     * {@code share} is the most of any site's cores that the statement could hold, and {@code transaction} is its client's
+     * header, or empty. It may wait for {@code maxWait}.
+     */
+    CompletableFuture<Pass> enter(double share, Sender sender, String ticket, String transaction, Duration maxWait) {
         Pass pass;
         Pass evicted = null;
         synchronized (this) {
             pass = new Pass(
-                    share, sender, maxWait.compareTo(PATIENCE) > 0 ? maxWait : PATIENCE, tickets.remove(ticket));
+                    share,
+                    sender,
+                    maxWait.compareTo(PATIENCE) > 0 ? maxWait : PATIENCE,
+                    tickets.remove(ticket),
+                    transaction);
             if (mayPassTheLine(pass) && tryLetIn(pass)) {
                 return CompletableFuture.completedFuture(pass);
             }
@@ -193,8 +217,8 @@ final class StartGate {
     /** A post takes the room that another is waiting for only if its credentials are proven, and no less so. */
     private boolean mayPassTheLine(Pass pass) {
         return waiting.isEmpty()
-                || pass.vouched
-                || (proven.contains(pass.sender) && waiting.stream().noneMatch(other -> other.vouched));
+                || pass.vouched()
+                || (proven.contains(pass.sender) && waiting.stream().noneMatch(Pass::vouched));
     }
 
     private boolean tryLetIn(Pass pass) {

@@ -90,6 +90,11 @@ final class Bench {
         }
 
         @Override
+        public CompletableFuture<String> transactionStartedBy(String queryId) {
+            return answer.thenApply(go -> "begun-by-" + queryId);
+        }
+
+        @Override
         public CompletableFuture<Boolean> shows(String user) {
             return answer.thenApply(go -> !hiddenUsers.contains(user));
         }

@@ -412,12 +412,42 @@ class SiteWatchTest {
         assertThat(post.getNow(null).errors()).singleElement().asString().contains("Too many statements");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "ann"})
+    void aFloodDoesNotCrowdOutATransactionThatHasBegun(String floodsUser) {
+        bench.leases.siteCores = 100;
+        ObjectNode begun = completion(tokenOf(bench.route(Bench.request("StartTransaction", ""))), "start");
+        begun.withObject("/metadata").put("updateType", "START TRANSACTION");
+        bench.router.event(begun);
+        Map<String, String> within = Map.of("X-Trino-Transaction-Id", "begun-by-start");
+
+        for (int second = 0; second < 60; second += 20) {
+            assertThat(hasLease(postInAFlood(floodsUser, second, within, true).getNow(null)))
+                    .isTrue();
+        }
+        assertThat(hasLease(postInAFlood(floodsUser, 100, within, false).getNow(null)))
+                .isTrue();
+        assertThat(hasLease(postInAFlood(floodsUser, 200, within, false).getNow(null)))
+                .as("after one of its posts never started")
+                .isFalse();
+    }
+
     private CompletableFuture<Router.Route> postInAFlood(String floodsUser, int fromSecond) {
+        return postInAFlood(floodsUser, fromSecond, Map.of(), false);
+    }
+
+    private CompletableFuture<Router.Route> postInAFlood(
+            String floodsUser, int fromSecond, Map<String, String> headers, boolean starts) {
         CompletableFuture<Router.Route> post = new CompletableFuture<>();
         for (int second = fromSecond; second < fromSecond + 20; second++) {
             flood("here", floodsUser, second);
             if (second == fromSecond + 3) {
-                post = bench.post(again().put("remoteAddr", "here"), Map.of());
+                post = bench.post(again().put("remoteAddr", "here"), headers);
+                var unused = post.thenAccept(route -> {
+                    if (starts && hasLease(route)) {
+                        bench.router.event(completion(tokenOf(route), "q" + fromSecond));
+                    }
+                });
             }
             bench.pass(1);
         }
