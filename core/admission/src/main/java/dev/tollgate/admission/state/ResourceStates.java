@@ -102,12 +102,17 @@ public final class ResourceStates implements AvailableCapacity {
         return ledger.loans().terms().termOwnersOf(resource, estate());
     }
 
-    /** If the resource has been passed on or cosigned, its heir's silence shows in the index that is open now. */
+    /** A resource that has been passed on or cosigned may rest on the terms of earlier heirs, and soon will on its owner's. */
     public boolean hasSilentTermOwner(int resource) {
         boolean passedOn = termOwnerOf(resource) != states[resource].resource().owner();
-        return (!passedOn && states[resource].ownerSilent())
+        return termOwnersOf(resource).stream().anyMatch(this::isSilent)
                 || ((passedOn || termOwnersOf(resource).size() > 1)
                         && states[estate().successor(resource)].ownerSilent());
+    }
+
+    /** Its silence shows in every index that it has ever owned. */
+    private boolean isSilent(int termOwner) {
+        return ownedBy(termOwner)[0].ownerSilent();
     }
 
     /** The closed resources that this cell's queries hold on that heir's terms. */

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is borrowed of a resource that has moved rests on its heir's terms too. */
@@ -80,6 +82,38 @@ class CosignersTest {
         assertThat(regions.fits(regions.pinned(AP, "eu1", 121))).isFalse();
         regions.stage.runFor(15);
         assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isTrue();
+    }
+
+    /** The site has moved on from ap, whose term is still needed. No replacement may rest on that term alone. */
+    @ParameterizedTest
+    @CsvSource({"20, 600, 100", "5, 600, 100", "5, 30, 100", "20, 600, 10"})
+    void aResizeLosesNoPromiseToAnEarlierHeirThatIsAway(int cores, int leaseS, int awayS) {
+        String old = regions.admit(regions.pinned(NA, "eu1", 10).withLeaseS(600));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.move(EU, List.of("eu1"), List.of(), null);
+        regions.renew(old);
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(awayS);
+
+        String next = regions.admit(
+                regions.pinned(NA, "eu1", cores).withLeaseS(leaseS).withReplaces(old));
+        assertThat(regions.keeps(next, 200)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 600})
+    void norAtAFullSite(int leaseS) {
+        String old = regions.admit(regions.pinned(NA, "eu1", 320).withLeaseS(600));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.move(EU, List.of("eu1"), List.of(), null);
+        regions.renew(old);
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(100);
+
+        QueryRecord next =
+                regions.submit(regions.pinned(NA, "eu1", 5).withLeaseS(leaseS).withReplaces(old));
+        assertThat(next.mayRun()).isEqualTo(leaseS == 600);
+        assertThat(regions.keeps(next.mayRun() ? next.id() : old, 200)).isTrue();
     }
 
     @Test
