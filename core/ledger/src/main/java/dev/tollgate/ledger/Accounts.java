@@ -5,6 +5,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
 import java.util.List;
@@ -192,7 +193,7 @@ final class Accounts {
         }
         Estate before = estate;
         estate = new Estate(config);
-        raises = GuaranteeRaise.after(raises, before, estate);
+        raises = GuaranteeRaise.knownUnder(estate, GuaranteeRaise.after(raises, before, estate));
         custody = custody.amended(before, estate, cell, clockMs);
         fences = fences.grownTo(estate.cellCount());
         reserved = Arrays.copyOf(reserved, estate.resourceCount());

@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Resource;
 import java.util.List;
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
@@ -141,7 +142,7 @@ public record Snapshot(
                 List.of(),
                 fences.dateMs(),
                 List.of(),
-                List.of(),
+                GuaranteeRaise.knownUnder(estate, List.of()),
                 0);
     }
 }

@@ -32,6 +32,7 @@ public final class Amendment {
     private final Map<String, Integer> homes;
     private final List<Ownership.Move> moves;
     private final Map<Integer, Long> loweredIn;
+    private List<Ownership.Raise> raises;
     private Topology topology;
 
     public Amendment(ClusterConfig base, Collection<String> fencedCells) {
@@ -44,6 +45,7 @@ public final class Amendment {
         homes = new HashMap<>(base.owners().homes());
         moves = new ArrayList<>(base.owners().moves());
         loweredIn = new HashMap<>(base.owners().loweredIn());
+        raises = base.owners().raises();
         standing = IntStream.range(0, cells.size())
                 .filter(cell -> !fenced(cell))
                 .boxed()
@@ -253,7 +255,7 @@ public final class Amendment {
         }
     }
 
-    /** Notes what it lowers, for the cells that will hear only of a later version. */
+    /** Notes what it lowers and raises, for the cells that will hear only of a later version. */
     private ClusterConfig next() {
         Estate before = new Estate(base);
         Estate after = new Estate(build(base.featureLevel()));
@@ -261,6 +263,11 @@ public final class Amendment {
                 .filter(index -> after.resource(index).capacity()
                         < before.resource(index).capacity())
                 .forEach(index -> loweredIn.put(index, after.charter().version()));
+        if (atLevelTwo()) {
+            raises = GuaranteeRaise.after(GuaranteeRaise.knownUnder(before, List.of()), before, after).stream()
+                    .map(raise -> new Ownership.Raise(after.resourceIndex(raise.pool()), raise.millicores()))
+                    .toList();
+        }
         return build(base.featureLevel());
     }
 
@@ -277,7 +284,7 @@ public final class Amendment {
     }
 
     private Ownership ownership() {
-        return new Ownership(base.owners().foundingCells(), quotaOwners, homes, moves, loweredIn);
+        return new Ownership(base.owners().foundingCells(), quotaOwners, homes, moves, loweredIn, raises);
     }
 
     private ClusterConfig build(int featureLevel) {

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param homes for each site that has moved, the cell that still decides its IDs
  * @param moves oldest first. The list only grows.
  * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
+ * @param raises the {@link GuaranteeRaise}s since that level, for cells that are new or have missed a version
  */
 public record Ownership(
         int foundingCells,
         Map<String, Integer> quotaOwners,
         Map<String, Integer> homes,
         List<Move> moves,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> loweredIn) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> loweredIn,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Raise> raises) {
     /**
      * A resource never changes its owner. To move, it is listed again under a new index, and the old one is closed and
      * drains. The heir withholds whatever may still be in use under the old index.
@@ -50,15 +52,19 @@ public record Ownership(
         }
     }
 
+    /** By index, since a pool's name can be long. */
+    public record Raise(int pool, long millicores) {}
+
     public Ownership {
         quotaOwners = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(quotaOwners, Map.of())));
         homes = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(homes, Map.of())));
         moves = List.copyOf(requireNonNullElse(moves, List.of()));
         loweredIn = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(loweredIn, Map.of())));
+        raises = List.copyOf(requireNonNullElse(raises, List.of()));
     }
 
     static Ownership founding(int cells) {
-        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of());
+        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of());
     }
 
     int quotaOwner(String name, int index) {

@@ -1,6 +1,6 @@
 package dev.tollgate.admission.state;
 
-import dev.tollgate.ledger.GuaranteeRaise;
+import dev.tollgate.model.GuaranteeRaise;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
