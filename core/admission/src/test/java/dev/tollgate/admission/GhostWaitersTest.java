@@ -179,6 +179,22 @@ class GhostWaitersTest {
         assertThat(outcomeOf("poll92")).isEqualTo("admit");
     }
 
+    /** Another tenant has a turn every second, until the last 10 cores are taken from 60 s to 70 s. */
+    @Test
+    void aGhostSavesUpNoTurnsForItsTenant() {
+        cell.submit(1, job("held", 90).withTenant("hog"), 1000);
+        ask(2, "first", new Request.Submit(job("ghost", 20).withTenant("hog").withMaxWaitS(600), 0));
+        for (int turn = 0; turn < 40; turn++) {
+            cell.submit(10, job("turn" + turn, 10).withMaxWaitS(600), 1);
+        }
+        cell.submit(60, job("last", 10), 10);
+        cell.submit(61, job("more", 10).withTenant("hog").withMaxWaitS(600), 5);
+        cell.submit(62, job("newcomer", 10).withTenant("newcomer").withMaxWaitS(600), 5);
+        cell.runUntil(90);
+        assertThat(cell.results.get("newcomer").atS())
+                .isLessThan(cell.results.get("more").atS());
+    }
+
     private void ask(double atS, String name, Request request) {
         cell.at(
                 atS,

@@ -241,6 +241,7 @@ public final class Pipeline implements Booking.Listener {
     public void takeUpEstate() {
         secured.addAll(overtaken);
         overtaken.clear();
+        waitingRoom.takeUpEstate();
         for (Attempt attempt : waitingRoom.attempts()) {
             if (attempt.value != valueOf(attempt)) {
                 timeIsUp(attempt);
@@ -284,6 +285,7 @@ public final class Pipeline implements Booking.Listener {
     public void asked(Attempt attempt) {
         attempt.ifNobodyAsks.cancel();
         attempt.attendance.asked(time.now());
+        waitingRoom.asked(attempt);
         if (attempt.is(ASIDE)) {
             attempt.deadline = timeouts.deadlineOf(attempt);
             timeIsUp(attempt);

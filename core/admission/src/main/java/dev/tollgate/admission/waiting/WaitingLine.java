@@ -3,9 +3,10 @@ package dev.tollgate.admission.waiting;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class WaitingLine {
 
     private final ResourceState state;
     private final Holds holds;
-    private final Map<Attempt, Alarm> alarms = new HashMap<>();
+    private final Map<Attempt, Alarm> alarms = new LinkedHashMap<>();
     private final NavigableSet<Alarm> asleep = new TreeSet<>(
             Comparator.comparingLong(Alarm::wakeAtFree).thenComparingLong(alarm -> alarm.attempt.arrivedAt));
     private final RankedQueue awake;
@@ -52,6 +53,11 @@ final class WaitingLine {
             asleep.remove(alarm);
             awake.remove(attempt);
         }
+    }
+
+    /** In the order in which they joined. */
+    Set<Attempt> attempts() {
+        return alarms.keySet();
     }
 
     /** Returns whether there is room to offer. */

@@ -10,6 +10,7 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
@@ -105,10 +106,16 @@ public final class WaitingRoom {
 
     /** Nobody asks for it, so it is offered nothing, and nothing is held for it. It is listed until its wait is over. */
     public void setAside(Attempt attempt) {
+        order.setAside(attempt);
         holds.giveBack(attempt);
         if (time.now() < attempt.waitsUntil) {
             stay(attempt, List.of(), attempt.waitsUntil);
         }
+    }
+
+    /** Somebody asks for it, whether or not it stood aside. */
+    public void asked(Attempt attempt) {
+        order.bringBack(attempt);
     }
 
     private void stay(Attempt attempt, List<WaitingLine> itsLines, long until) {
@@ -209,6 +216,16 @@ public final class WaitingRoom {
         WaitingLine line = stays.isEmpty() ? null : lines.get(state.index);
         if (line != null && line.review()) {
             offering.add(line);
+        }
+    }
+
+    /** No room falls free under an index that a move has closed, so its line is planned again, and joins the new one's. */
+    public void takeUpEstate() {
+        for (Ownership.Move move : states.estate().moves()) {
+            WaitingLine closed = lines.remove(move.from());
+            if (closed != null) {
+                closed.attempts().forEach(due::add);
+            }
         }
     }
 

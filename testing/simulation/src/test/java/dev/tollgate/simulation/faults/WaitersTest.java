@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.faults;
 
+import static dev.tollgate.simulation.faults.Regions.AP;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries that wait, while the leader or a site's owner changes. */
@@ -56,6 +59,42 @@ class WaitersTest {
         regions.stage.runFor(12);
 
         assertThat(regions.read(first.id()).mayRun()).isTrue();
+    }
+
+    /** The first has waited for so long that its next nap ends only after the later one has come. */
+    @ParameterizedTest
+    @CsvSource({"na1, 1", "eu1, 0", "eu1, 2"})
+    void aWaiterKeepsItsPlaceWhenItsSiteMoves(String site, int heir) {
+        String running = regions.admit(lasting(site, 320).withLeaseS(600));
+        Query first = lasting(site, 320).withMaxWaitS(600);
+        regions.stage.submit(first);
+        regions.stage.runFor(100);
+        regions.move(heir, List.of(site), List.of(), null);
+        regions.complete(running);
+        regions.stage.runFor(1.5);
+
+        assertThat(regions.fits(lasting(site, 320).withValue(1e8))).isFalse();
+        assertThat(regions.read(first.id()).mayRun()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NA, EU, AP})
+    void orItsQuotaOrItsGuarantee(int heir) {
+        regions.setTenants(new TenantLimit("default", 100.0, null, null), Regions.guaranteed("sure", "na1", 320));
+        List<Query> running = List.of(lasting("na2", 100), lasting("na1", 320).withTenant("sure"));
+        running.forEach(query -> regions.admit(query.withLeaseS(600)));
+        running.forEach(query ->
+                regions.stage.submit(query.withId("first-" + query.id()).withMaxWaitS(600)));
+        regions.stage.runFor(100);
+        regions.move(heir, List.of("na1"), List.of("default"), null);
+        running.forEach(query -> regions.complete(query.id()));
+        regions.stage.runFor(1.5);
+
+        for (Query query : running) {
+            assertThat(regions.fits(query.withId("later-" + query.id()).withValue(1e8)))
+                    .isFalse();
+            assertThat(regions.read("first-" + query.id()).mayRun()).isTrue();
+        }
     }
 
     private Query lasting(String site, double cores) {
