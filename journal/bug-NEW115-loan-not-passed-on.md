@@ -20,8 +20,8 @@ There were two cases. The borrower was lost before its lender was fenced, and th
 
 **Run again.** Both cases on real processes, with a lease of 60 s and one of 140 s. The first one's cores were back 93 s after the loss, and the second's after 145 to 147 s. Before the fix, neither was back after 175 s in the first case.
 
-**Cost.** A lease from before a move now also ends if the new owner is away for over 85 s and is not fenced by then. Its long renewals wait for the slower of two round trips.
+**Cost.** A lease from before a move now also ends if the new owner is away for over 85 s and is not fenced by then. Its long renewals wait for the slower of two round trips. An earlier heir's loss ends it too: that is [NEW218](bug-NEW218-earlier-heir-ends-leases.md).
 
-**What is left.** A borrower that is lost with its lender within a round trip or two of hearing of the move has listed nothing yet. Its room waits for its return or fence, as the whole site does if it is lost a moment sooner, before it has the move.
+**What is left.** A borrower that is lost with its lender within a round trip or two of hearing of the move has listed nothing yet. Its room waits for its return or fence, as the whole site does if it is lost a moment sooner, before it has the move. That is [NEW219](bug-NEW219-lost-before-the-heir-cosigns.md).
 
 **Weighed.** The old owner could tell the heir what it has granted, but its last grant may reach the borrower and not the heir. Ending cosigned leases by the time of a write-off, and not by what it listed, fails when lease time has stood still.

@@ -23,4 +23,4 @@ A machine that runs the leader and an agent gained under 30 s between any two of
 **Cost.** No failover takes longer. Records before the second site's echo are dated early by the time that the cell had logged nothing, which is up to 10 s and the election. No bill is among them.
 While only one site of several answers, that adds up over elections and pauses, until a second does.
 
-**What no vote can settle.** With two sites, a machine that loses time looks like the other one gaining it, if it loses less than the cell leaves unlogged at each election. The earlier date then wins, which begins no day early.
+**What no vote can settle.** With two sites, a machine that loses time looks like the other one gaining it, if it loses less than the cell leaves unlogged at each election. The earlier date then wins, which begins no day early. That is [NEW217](bug-NEW217-date-creeps-behind.md).

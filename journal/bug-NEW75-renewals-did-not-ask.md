@@ -8,6 +8,6 @@ Every renewal got 202, even with the site idle, and at last 404. The released 00
 
 **Cause.** Since [Q4's fix](bug-Q4-ghost-waiters.md) a waiter is booked only while somebody asks for it, and only a submit, a resume or a read counted.
 
-**Fix.** A renewal counts too. `complete` still does not, since its caller wants no room: repeated on a waiter that would fit, it ends in 404.
+**Fix.** A renewal counts too. `complete` still does not, since its caller wants no room: repeated on a waiter that would fit, it ends in 404. That answer is true, and nothing was reserved. To count it would admit and bill a query that its caller has finished with, so docs/api.md says to cancel one that waits.
 
 **Test.** `GhostWaitersTest.aCallerThatRepeatsItsRenewalKeepsItsTurn` and `aRenewalBringsBackAQueryThatWasPassedOver`.

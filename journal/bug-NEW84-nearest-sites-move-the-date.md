@@ -16,6 +16,6 @@ Two sites near the leader ran two days ahead, or three behind. A tenant spent $2
 
 **Cost.** After an outage, if most sites are silent and the leader's own date is behind but not before the log's, records and bills are dated early until most sites answer.
 
-**What no vote can settle.** A new or paused leader whose own date is wrong, and which for 0.5 s hears only two or more sites that are ahead, sees what it would after an outage. It may follow them.
+**What no vote can settle.** A new or paused leader whose own date is wrong, and which for 0.5 s hears only two or more sites that are ahead, sees what it would after an outage. It may follow them. That is [NEW216](bug-NEW216-leader-among-wrong-dates.md).
 
 **Run again.** The tester's script holds on real processes.

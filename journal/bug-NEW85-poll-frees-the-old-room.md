@@ -16,6 +16,6 @@ The replacement was admitted, and the answer to the next poll was lost. Another 
 
 **Cost.** A caller that gives its replacement a `max_wait_s`, and never completes the old query, keeps the old room until that lease ends. Both clients complete it.
 
-**Not covered.** For a replacement that may not wait, a renewal still says that its holder has heard, as docs/api.md states. After a 202 or a 503 its caller must repeat the submit or read it.
+**Not covered.** For a replacement that may not wait, a renewal still says that its holder has heard, as docs/api.md states. After a 202 or a 503 its caller must repeat the submit or read it. That is [NEW215](bug-NEW215-poll-of-a-replacement-that-may-not-wait.md).
 
 **Run again.** The tester's script holds on real processes.

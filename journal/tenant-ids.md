@@ -43,3 +43,6 @@ A token for every tenant may now name any tenant under any prefix. Refusing that
 Records of the first rule hold `default` where a retry now says `c`. The leader could have compared more loosely, but then
 a cluster would answer 409 until its leaders were upgraded. Instead the first node, on a 409, sends the query once more with
 no tenant. The ID is decided by then, so that records nothing, and it works with a leader of any release.
+
+**A lease from 0.1.0 whose ID has a colon** may be stored with no tenant. With tokens, a replacement whose ID has that prefix counts for a tenant, and so gets 400, as in the last release. By reading, this is no bug:
+0.1.0 had no `replaces`, the old lease is untouched, and an ID with no colon can replace it.

@@ -2,6 +2,7 @@ package dev.tollgate.admission.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +158,36 @@ class CalendarTest {
                 time.moveTo(time.now() + (second < 29 ? Timeline.SECOND : 0));
             }
         }
+    }
+
+    /** Four sites of six are right, and cut off. */
+    @Test
+    @KnownBug("NEW216")
+    void aNewLeaderThatSharesTheNearestSitesErrorDoesNotMoveTheDate() {
+        Calendar calendar = new Calendar(TODAY_MS, time, () -> 6);
+        calendar.heard(0, dateMs(48));
+        calendar.heard(1, dateMs(48));
+        pass(calendar, 1, 48);
+        assertThat(calendar.dateMs() - dateMs(0)).as("the date's error in ms").isZero();
+    }
+
+    /** The log's date is 8 s old at each election, and one machine of two has lost 5 s since the last. */
+    @Test
+    @KnownBug("NEW217")
+    void aMachineCannotCreepBehindInStepsThatAnIdleLogHides() {
+        long loggedMs = TODAY_MS;
+        long errorMs = 0;
+        for (int election = 1; election <= 20; election++) {
+            time.moveTo(time.now() + 8 * Timeline.SECOND);
+            Calendar calendar = new Calendar(loggedMs, time, () -> 2);
+            long ownMs = dateMs(0) - election * 5000L;
+            calendar.heard(0, ownMs);
+            calendar.heard(1, dateMs(0));
+            calendar.read(ownMs);
+            loggedMs = calendar.dateMs();
+            errorMs = loggedMs - dateMs(0);
+        }
+        assertThat(errorMs).as("the date's error in ms").isBetween(-30_000L, 30_000L);
     }
 
     private void pass(Calendar calendar, int seconds, int own) {

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +117,41 @@ class CosignersTest {
                 regions.submit(regions.pinned(NA, "eu1", 5).withLeaseS(leaseS).withReplaces(old));
         assertThat(next.mayRun()).isEqualTo(leaseS == 600);
         assertThat(regions.keeps(next.mayRun() ? next.id() : old, 200)).isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW218")
+    void anEarlierHeirThatIsAwayEndsNoLease() {
+        String id = regions.admit(regions.pinned(NA, "eu1", 10).withLeaseS(30));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.move(EU, List.of("eu1"), List.of(), null);
+        regions.stage.world.group(AP).stop();
+        assertThat(regions.keeps(id, 150)).as("the lease goes on").isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW219")
+    void theRoomComesBackIfBothAreLostAsSoonAsTheHeirHasTheMove() {
+        regions.admit(regions.pinned(AP, "eu1", 200).withLeaseS(30));
+        ReplicaGroup heir = regions.stage.world.group(NA);
+        int resources = regions.estate().resourceCount();
+        Assignment move = new Assignment(false, EUROPE, List.of(), null, null);
+        heir.leader()
+                .request(
+                        new Request.Assign(
+                                "na", move, regions.estate().charter().version()),
+                        answer -> {});
+        for (int steps = 0; steps < 300 && heir.books().custody().settledResources() == resources; steps++) {
+            regions.stage.runFor(0.01);
+        }
+        regions.stage.world.group(AP).stop();
+        regions.loseAndFence(EU);
+        regions.move(NA, List.of(), List.of(), 30);
+        regions.stage.runFor(200);
+
+        assertThat(regions.fits(regions.pinned(NA, "eu1", 320)))
+                .as("the room is back")
+                .isTrue();
     }
 
     @Test

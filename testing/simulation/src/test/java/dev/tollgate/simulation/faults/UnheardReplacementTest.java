@@ -11,6 +11,7 @@ import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,20 @@ class UnheardReplacementTest {
         assertThat(regions.fits(regions.pinned(EU, "na2", 1))).isFalse();
         regions.stage.runFor(20);
         assertThat(regions.fits(regions.pinned(EU, "na2", 320))).isTrue();
+    }
+
+    /** Its caller has a 202, since it gave the submit no time, and the answer to its renewal is lost. */
+    @Test
+    @KnownBug("NEW215")
+    void alsoIfAReplacementThatMayNotWaitIsPolledWithARenewal() {
+        String old = regions.admit(regions.pinned(NA, "na2", 320).withLeaseS(600));
+        Query next = regions.pinned(NA, "eu1", 320).withReplaces(old);
+        Answer.Pending pending = (Answer.Pending) regions.ask(NA, new Request.Submit(next, 0));
+        regions.stage.runFor(1);
+        regions.renew(pending.id());
+        assertThat(regions.fits(regions.pinned(NA, "na2", 320)))
+                .as("the old room is given away")
+                .isFalse();
     }
 
     @Test
