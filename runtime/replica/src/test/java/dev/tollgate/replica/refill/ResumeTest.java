@@ -69,10 +69,10 @@ class ResumeTest {
     void aCutAndARestartCostNoPieceTwice() throws Exception {
         checkpoint(10, 3);
         cutAfter = 11;
-        assertThat(refill().attempt(10, null)).isNull();
+        assertThat(attempt(refill(), 10)).isNull();
 
         heal();
-        assertIsWhole(refill().attempt(10, null), 10);
+        assertIsWhole(attempt(refill(), 10), 10);
         assertThat(piecesRead).hasValue(3 * PIECES_PER_TABLE + 1);
     }
 
@@ -80,12 +80,12 @@ class ResumeTest {
     void aLaterCheckpointCostsOnlyItsNewTables() throws Exception {
         Refill refill = refill();
         checkpoint(10, 3);
-        assertIsWhole(refill.attempt(10, null), 10);
-        assertThat(refill.attempt(20, null)).isNull();
+        assertIsWhole(attempt(refill, 10), 10);
+        assertThat(attempt(refill, 20)).isNull();
         assertThat(refill.progress()).contains("too old");
 
         checkpoint(20, 4);
-        assertIsWhole(refill.attempt(20, null), 20);
+        assertIsWhole(attempt(refill, 20), 20);
         assertThat(piecesRead).hasValue(4 * PIECES_PER_TABLE + 1);
         refill.discard();
         assertThat(ours.incoming()).doesNotExist();
@@ -95,7 +95,7 @@ class ResumeTest {
     void aPartThatAPowerLossToreIsCopiedAgain() throws Exception {
         checkpoint(10, 1);
         cutAfter = 4;
-        assertThat(refill().attempt(10, null)).isNull();
+        assertThat(attempt(refill(), 10)).isNull();
         try (var parts = Files.list(ours.incoming())) {
             for (Path part : parts.filter(Files::isRegularFile).toList()) {
                 Files.write(part, new byte[1000]);
@@ -103,7 +103,7 @@ class ResumeTest {
         }
 
         heal();
-        assertIsWhole(refill().attempt(10, null), 10);
+        assertIsWhole(attempt(refill(), 10), 10);
     }
 
     @Test
@@ -114,8 +114,22 @@ class ResumeTest {
         Files.write(table, bytes);
 
         Refill refill = refill();
-        assertThat(refill.attempt(10, null)).isNull();
+        assertThat(attempt(refill, 10)).isNull();
         assertThat(refill.progress()).contains("other's copy of 1.sst is damaged");
+    }
+
+    /** The first to get an answer to its listing, which a JVM that has yet to load gRPC may not give in time. */
+    private Checkpoint attempt(Refill refill, long index) throws IOException, InterruptedException {
+        int read = piecesRead.get();
+        for (int left = 10; ; left--) {
+            Checkpoint copy = refill.attempt(index, null);
+            if (copy != null
+                    || piecesRead.get() > read
+                    || !refill.progress().contains("DEADLINE_EXCEEDED")
+                    || left == 0) {
+                return copy;
+            }
+        }
     }
 
     /** Requests that were on their way during the cut must not be served after it. */
