@@ -13,4 +13,4 @@ A cell grew to five, one of the new replicas led, and its checkpoint dated from 
 
 **What failed.** The first fix read the voters from the copy after the install had moved it. `RestoreTest.orOnOneThatTheOthersLogsDoNot` caught that.
 
-**A lead.** That fault also lost the answer to an install. The leader's log began right after the installed checkpoint, and the follower then waited for a later checkpoint, which nobody had. A connection that breaks at that moment may do the same. That was not tried.
+**A lead.** That fault also lost the answer to an install. The leader's log began right after the installed checkpoint, and the follower then waited for a later checkpoint, which nobody had. A connection that breaks at that moment may do the same. A pause did: see [NEW170](bug-NEW170-pause-during-a-refill.md).

@@ -13,3 +13,5 @@ Found by a tester that was a model, on real processes. A cell of five was restor
 **Tests.** `RestoreTest.aCellGrowsAgainFromTheBackupOfARefilledReplica` failed without the fix. `suchABackupIsRefilledOnceTheOthersHaveALaterCheckpoint` has the second kind of leader. Its first version restored a voter, which got no notice, since its log reached into the leader's.
 
 **Rerun.** It holds, once: all five are ready 4 s after the override.
+
+**Wider than was thought.** Another tester met it whenever the voters [copied a non-voter's checkpoint](bug-NEW73-longest-backup-on-a-non-voter.md) at an override, and [after a pause](bug-NEW170-pause-during-a-refill.md). With the fix, that tester's five mixes of backups all became ready, with their decisions, in one run.
