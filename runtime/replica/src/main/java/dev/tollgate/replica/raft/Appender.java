@@ -73,7 +73,10 @@ final class Appender extends GrpcLogAppender {
             getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
             getFollower().updateNextIndex(next);
         }
-        return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+        long asked = super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+        return outbound()
+                .staleTail()
+                .skip(getFollowerId().toString(), getFollower().getMatchIndex(), asked);
     }
 
     /** A dead follower would hold on to the log for ever. */
