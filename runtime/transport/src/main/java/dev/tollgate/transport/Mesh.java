@@ -3,8 +3,6 @@ package dev.tollgate.transport;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
-import io.vertx.core.net.NetClient;
-import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,14 @@ public final class Mesh<T> {
 
     private record Line(String address, Lane lane) {}
 
+    private static final String UNWELCOME = "its certificate is revoked, or no trusted authority's, or no peer's";
     private static final long CHECK_CERTIFICATES_MS = 1000;
+    private static final long CHECK_SUCCESSOR_MS = 50;
+    private static final long RETRY_SUCCESSOR_MS = 10_000;
+
+    /** The answers that are under way on a replaced connection have this long to come. */
+    private static final long DRAIN_MS = 2000;
+
     private static final long REDIAL_MS = 100;
     private static final long LONGEST_REDIAL_MS = 1000;
 
@@ -40,10 +46,10 @@ public final class Mesh<T> {
     private final @Nullable Tls tls;
     private final Class<T> type;
     private final Receiver<T> receiver;
-    private final NetClient client;
     private final NetServerOptions serverOptions = new NetServerOptions();
     private final Map<Line, Connection<T>> dialled = new ConcurrentHashMap<>();
     private final Map<Line, Long> pausesMs = new ConcurrentHashMap<>();
+    private final AtomicReference<Dialler> dialler;
 
     /** With {@code tls}, both ends of every connection must show a certificate of a trusted authority. */
     public Mesh(EventLoops loops, @Nullable Tls tls, Class<T> type, Receiver<T> receiver) {
@@ -51,12 +57,10 @@ public final class Mesh<T> {
         this.tls = tls;
         this.type = type;
         this.receiver = receiver;
-        NetClientOptions clientOptions = new NetClientOptions().setConnectTimeout((int) Connection.DEAD_MS);
         if (tls != null) {
-            tls.secure(clientOptions.setHostnameVerificationAlgorithm("HTTPS"));
             tls.secure(serverOptions.setClientAuth(ClientAuth.REQUIRED));
         }
-        client = loops.vertx().createNetClient(clientOptions);
+        dialler = new AtomicReference<>(Dialler.of(loops.vertx(), tls));
     }
 
     public void listen(Address address) throws IOException {
@@ -88,7 +92,7 @@ public final class Mesh<T> {
         if (known != null && !known.closed()) {
             return known;
         }
-        return dialled.compute(line, (key, old) -> old == null || redialDue(key, old) ? dial(key.address()) : old);
+        return dialled.compute(line, (key, old) -> old == null || redialDue(key, old) ? dial(key, loops.next()) : old);
     }
 
     /** The pause grows with each failure in a row, by a random factor, so that nodes do not all dial at once. */
@@ -118,41 +122,123 @@ public final class Mesh<T> {
         return dialled.values().stream().filter(Connection::proven).count();
     }
 
-    private Connection<T> dial(String address) {
-        Context loop = loops.next();
-        Connection<T> connection = new Connection<>(loop, address, type, receiver);
-        loop.runOnContext(ignored -> client.connect(Address.parse(address).socketAddress())
-                .onComplete(socket -> open(connection, socket, false), fault -> connection.close(fault.toString())));
+    private Connection<T> dial(Line line, Context loop) {
+        Connection<T> connection = new Connection<>(loop, line.address(), type, receiver);
+        loop.runOnContext(ignored -> {
+            Dialler by = dialler.updateAndGet(last ->
+                    tls == null || tls.material().equals(last.material()) ? last : Dialler.of(loops.vertx(), tls));
+            by.client()
+                    .connect(Address.parse(line.address()).socketAddress())
+                    .onComplete(
+                            socket -> open(connection, socket, line, by), fault -> connection.close(fault.toString()));
+        });
         return connection;
+    }
+
+    private void open(Connection<T> connection, NetSocket socket, Line line, Dialler by) {
+        if (tls != null) {
+            X509Certificate[] chain = chainOf(socket);
+            BooleanSupplier welcome = tls.welcomeOf(chain, false);
+            if (chain.length > 0 && welcome.getAsBoolean()) {
+                new Keeper(tls, line, connection, by, chain[0], welcome).check();
+            } else {
+                connection.close(UNWELCOME);
+            }
+        }
+        connection.open(socket);
     }
 
     private void accept(NetSocket socket) {
         VertxInternals.readOnceInATurn(socket);
         Connection<T> connection =
                 new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver);
-        open(connection, socket, true);
-    }
-
-    private void open(Connection<T> connection, NetSocket socket, boolean accepted) {
         if (tls != null) {
-            try {
-                X509Certificate[] chain = socket.peerCertificates().stream()
-                        .map(X509Certificate.class::cast)
-                        .toArray(X509Certificate[]::new);
-                closeOnceUnwelcome(connection, tls.welcomeOf(chain, accepted));
-            } catch (SSLPeerUnverifiedException anonymous) {
-                connection.close(anonymous.toString());
-            }
+            X509Certificate[] chain = chainOf(socket);
+            closeOnceUnwelcome(connection, chain.length > 0 ? tls.welcomeOf(chain, true) : () -> false);
         }
         connection.open(socket);
+    }
+
+    private static X509Certificate[] chainOf(NetSocket socket) {
+        try {
+            return socket.peerCertificates().stream()
+                    .map(X509Certificate.class::cast)
+                    .toArray(X509Certificate[]::new);
+        } catch (SSLPeerUnverifiedException anonymous) {
+            return new X509Certificate[0];
+        }
     }
 
     /** At once too, since a resumed session is not verified again. */
     private void closeOnceUnwelcome(Connection<T> connection, BooleanSupplier welcome) {
         if (!welcome.getAsBoolean()) {
-            connection.close("its certificate is revoked, or no trusted authority's, or no peer's");
+            connection.close(UNWELCOME);
         } else if (!connection.closed()) {
-            loops.vertx().setTimer(CHECK_CERTIFICATES_MS, timer -> closeOnceUnwelcome(connection, welcome));
+            after(CHECK_CERTIFICATES_MS, () -> closeOnceUnwelcome(connection, welcome));
+        }
+    }
+
+    private void after(long delayMs, Runnable action) {
+        loops.vertx().setTimer(delayMs, timer -> action.run());
+    }
+
+    /**
+     * Replaces a dialled connection whose certificates are out of date, on its loop. The successor is opened first,
+     * since a break loses probes, and a site then seems not to answer.
+     */
+    private final class Keeper {
+        private final Tls files;
+        private final Line line;
+        private final Connection<T> connection;
+        private final Dialler by;
+        private final X509Certificate server;
+        private final BooleanSupplier welcome;
+        private long retryAtMs = Long.MIN_VALUE;
+
+        Keeper(
+                Tls files,
+                Line line,
+                Connection<T> connection,
+                Dialler by,
+                X509Certificate server,
+                BooleanSupplier welcome) {
+            this.files = files;
+            this.line = line;
+            this.connection = connection;
+            this.by = by;
+            this.server = server;
+            this.welcome = welcome;
+        }
+
+        void check() {
+            if (files.isRevoked(server)) {
+                connection.close(UNWELCOME);
+            }
+            if (connection.closed()) {
+                return;
+            }
+            if (!welcome.getAsBoolean() || (!by.showsCertificateOf(files) && Monotonic.millis() >= retryAtMs)) {
+                await(dial(line, Vertx.currentContext()));
+            } else {
+                after(CHECK_CERTIFICATES_MS, this::check);
+            }
+        }
+
+        private void await(Connection<T> successor) {
+            successor.keepWatching();
+            if (successor.proven()) {
+                if (!dialled.replace(line, connection, successor)) {
+                    successor.close("another was dialled meanwhile");
+                }
+                after(DRAIN_MS, () -> connection.close("one with the new certificates has taken its place"));
+            } else if (!successor.closed()) {
+                after(CHECK_SUCCESSOR_MS, () -> await(successor));
+            } else if (welcome.getAsBoolean()) {
+                retryAtMs = Monotonic.millis() + RETRY_SUCCESSOR_MS;
+                check();
+            } else {
+                connection.close(UNWELCOME);
+            }
         }
     }
 }

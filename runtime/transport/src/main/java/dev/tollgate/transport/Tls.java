@@ -90,6 +90,20 @@ public final class Tls implements AutoCloseable {
         };
     }
 
+    /** The version of the files that is in force. */
+    Material material() {
+        return material.get();
+    }
+
+    boolean isRevoked(X509Certificate certificate) {
+        try {
+            material.get().revoked().check(certificate);
+            return false;
+        } catch (CertificateException revoked) {
+            return true;
+        }
+    }
+
     /** Every node's certificate is also a client's, so this serves for both ends. */
     private static void checkChain(Authorities authorities, X509Certificate[] chain) throws CertificateException {
         authorities

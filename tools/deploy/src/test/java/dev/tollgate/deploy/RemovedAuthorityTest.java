@@ -11,10 +11,12 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +57,55 @@ class RemovedAuthorityTest {
         }
     }
 
+    @Test
+    @Timeout(120)
+    void aReplacementByTheManualOpensEachNewConnectionBeforeItClosesTheOld() throws Exception {
+        Authority old = Authority.create();
+        Authority next = Authority.create();
+        String both = old.identity().certificate() + next.identity().certificate();
+        try (Tls caller = node("caller", old, both);
+                Tls server = node("server", old, both);
+                EventLoops loops = new EventLoops()) {
+            String address = Ports.freeAddress();
+            new Mesh<>(loops, server, String.class, (text, from) -> from.send(text)).listen(Address.parse(address));
+            Mesh<String> mesh = new Mesh<>(loops, caller, String.class, (text, from) -> echoes.add(text));
+            callers.add(mesh);
+
+            Connection<String> first = echo(mesh.to(address));
+            issue("caller", next);
+            Connection<String> second = successor(mesh, address, first);
+
+            // The second connection began with the server's old certificate.
+            X509Certificate before = server.keyManager().getCertificateChain(aliasOf(server))[0];
+            issue("server", next);
+            while (server.keyManager().getCertificateChain(aliasOf(server))[0].equals(before)) {
+                Thread.sleep(20);
+            }
+            Files.writeString(folder.resolve("server.trusted"), next.identity().certificate());
+            Files.writeString(folder.resolve("caller.trusted"), next.identity().certificate());
+            successor(mesh, address, second);
+        }
+    }
+
+    private static String aliasOf(Tls tls) {
+        return tls.keyManager().chooseEngineServerAlias("EC", null, null);
+    }
+
+    /** After a break, the mesh would hand out the closed connection for a moment. */
+    private Connection<String> successor(Mesh<String> mesh, String address, Connection<String> old) throws Exception {
+        Connection<String> now = old;
+        while (now.equals(old)) {
+            now = mesh.to(address);
+            assertThat(now.closed() && now.equals(mesh.to(address))).isFalse();
+            Thread.sleep(5);
+        }
+        echo(now);
+        while (!old.closed()) {
+            Thread.sleep(20);
+        }
+        return now;
+    }
+
     /** Each of a mesh's connections to one address may resume the session of the one before. */
     private Connection<String> connect(EventLoops loops, Tls caller, Tls server) throws Exception {
         String address = Ports.freeAddress();
@@ -73,12 +124,17 @@ class RemovedAuthorityTest {
     }
 
     private Tls node(String name, Authority issuer, String trusted) throws Exception {
-        Authority.Identity identity = issuer.issue(name, List.of("127.0.0.1"));
+        issue(name, issuer);
         return new Tls(new NodeConfig.Security(
                 Files.writeString(folder.resolve(name + ".trusted"), trusted).toString(),
-                Files.writeString(folder.resolve(name + ".pem"), identity.certificate())
-                        .toString(),
-                Files.writeString(folder.resolve(name + ".key"), identity.key()).toString(),
+                folder.resolve(name + ".pem").toString(),
+                folder.resolve(name + ".key").toString(),
                 folder.resolve("tokens.json").toString()));
+    }
+
+    private void issue(String name, Authority issuer) throws Exception {
+        Authority.Identity identity = issuer.issue(name, List.of("127.0.0.1"));
+        Files.writeString(folder.resolve(name + ".pem"), identity.certificate());
+        Files.writeString(folder.resolve(name + ".key"), identity.key());
     }
 }
