@@ -8,6 +8,6 @@ Found by a fixer that was a model, in a test that had failed once on an overload
 
 **Fix.** The 3 s count from the last piece of an unfinished frame too. A late receipt still makes the connection doubtful after 0.6 s, so the search for another leader starts as early as before. `OverloadTest` is unchanged.
 
-**Test.** `ConnectionTest.aLongAnswerOnASlowLinkIsNotSilenceUntilItStops` fails without the fix.
+**Test.** `ConnectionTest.aLongAnswerOnASlowLinkIsNotSilenceUntilItStops` fails without the fix. Starved in the same way, side by side, `OverloadTest`'s case failed twice without the fix and passed twice with it.
 
 **Cost.** If a path is cut in one direction while long frames flow in the other, their receiver may close it after 6 s, not 3: the sender stops once it has had no receipt for 3 s.

@@ -13,6 +13,6 @@ Found by a fixer that was a model, in `faults slow-disks` on a very busy machine
 | The follower asks for a thousand entries more | It does not know where the leader's log starts, and might be told to drop entries that it has acknowledged for a checkpoint. |
 | Double the step with each refusal | A refusal may also point forwards, and the appender cannot tell which does. |
 
-**Test.** `StaleTailTest` had not caught up after a minute without the fix.
+**Test.** `StaleTailTest` had not caught up after a minute without the fix. With it, `slow-disks` passed in its one run.
 
 **What remains.** If the leader has entries of an earlier term where the tail is, those are still passed one at a time. That takes two deposed leaders with uncommitted entries at the same indices.
