@@ -12,6 +12,6 @@ A new guarantee waited for an earlier query to end. Through a cell that `cell ad
 
 **Test.** `RaisedGuaranteesTest.aNewCellKnowsWhichGuaranteeWaits` and `soDoesOneThatMissedAVersion`.
 
-**Run again.** The tester's script holds on real processes.
+**Run again.** The tester's scripts hold on real processes, for a new cell and for one that was down during two changes.
 
 **Cost.** `GET /v1/topology` and the stored topology have one more optional field, of at most 4,096 pairs of numbers. A raise from before the upgrade was finished is not in it, so a new cell takes that one to be in full effect.

@@ -5,7 +5,7 @@ Status: open
 It is the rest of [NEW119](bug-NEW119-date-creeps-across-elections.md), found by a model's reading of that fix, and shown in a test of the calendar. It was not run on real processes.
 
 One machine of two loses 5 s before each of 20 elections, at each of which the log's date is 8 s old. The log ends 100 s behind. A budget's day then begins that much late, so one UTC day can have bills of two.
-By reading, the date also falls behind at each election while only one site of several answers.
+By reading, the date also falls behind at each election while only one site of several answers, and after an outage it stays that far behind [until two do](bug-NEW310-early-dates-after-an-outage.md).
 
 **Cause.** The vote is a tie, and both dates are after the log's. That looks the same as the other machine's gaining time, so the earlier is taken.
 

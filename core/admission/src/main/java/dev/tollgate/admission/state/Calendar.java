@@ -24,6 +24,9 @@ public final class Calendar {
     /** A new leader whose date differs from the log's waits this long for the sites to settle that. */
     private static final long PATIENCE = 500 * Timeline.MILLISECOND;
 
+    /** And this much longer for the first two, since a process that has just started must connect to them. */
+    private static final long TIME_TO_CONNECT = 2500 * Timeline.MILLISECOND;
+
     private static final long VOTE_LASTS = 10 * Timeline.SECOND;
 
     /** A longer gap between two readings is a pause, or a jump of the monotonic clock. Only the sites can tell which. */
@@ -59,6 +62,7 @@ public final class Calendar {
     private long readAtMs;
     private long patientUntil;
     private boolean counted;
+    private boolean voted;
     private boolean backed;
     private boolean known;
     private boolean unheardSinceElection = true;
@@ -90,7 +94,7 @@ public final class Calendar {
         if (!counted || !known) {
             count(ownMs);
         }
-        if (known) {
+        if (known || time.now() >= patientUntil) {
             errorMs = agree(ownMs, offsetMs) || !backed ? 0 : ownMs - offsetMs;
             long dateMs = leastOwnMs <= ownMs && ownMs <= mostOwnMs ? wallMs : readAtMs + offsetMs;
             // A cell that has told the others that a day is over must not bill that day again.
@@ -111,7 +115,7 @@ public final class Calendar {
 
     /** Nothing may be logged before this. */
     public long knownFrom() {
-        return known ? Timeline.LONG_AGO : patientUntil;
+        return known ? Timeline.LONG_AGO : patientUntil + (voted ? 0 : TIME_TO_CONNECT);
     }
 
     public long dateMs() {
@@ -130,6 +134,7 @@ public final class Calendar {
         mostOwnMs = offsetMs + MOST_UNVOTED_MS;
         patientUntil = time.now() + PATIENCE;
         known = false;
+        voted = false;
         backed = false;
         ownWhenSettledMs = null;
         bySite.clear();
@@ -144,9 +149,10 @@ public final class Calendar {
         if (all <= 1) {
             votes.add(ownMs);
         }
-        backed = votes.size() >= 2;
-        if (!backed) {
-            known |= time.now() >= patientUntil;
+        voted = votes.size() >= 2;
+        backed = voted;
+        if (!voted) {
+            known |= time.now() >= knownFrom();
             if (unheardSinceElection && time.now() >= patientUntil) {
                 // Nothing is admitted while no site answers, and an idle log's date is up to a period old.
                 mostOwnMs = offsetMs + LOGGING_PERIOD_MS + LONGEST_GAP_MS;

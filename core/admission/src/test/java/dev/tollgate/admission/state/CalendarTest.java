@@ -160,6 +160,20 @@ class CalendarTest {
         }
     }
 
+    /** A process that has just started must first connect to the sites. */
+    @Test
+    void afterAnOutageNothingIsLoggedBeforeFarSitesCanHaveAnswered() {
+        Calendar calendar = new Calendar(dateMs(-72), time, () -> 3);
+        calendar.heard(0, dateMs(0));
+        pass(calendar, 2, 0);
+        assertThat(calendar.knownFrom()).isGreaterThan(time.now());
+
+        calendar.heard(1, dateMs(0));
+        calendar.read(dateMs(0));
+        assertThat(calendar.knownFrom()).isLessThanOrEqualTo(time.now());
+        assertThat(calendar.dateMs()).isEqualTo(dateMs(0));
+    }
+
     /** Four sites of six are right, and cut off. */
     @Test
     @KnownBug("NEW216")
