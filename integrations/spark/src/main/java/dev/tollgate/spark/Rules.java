@@ -4,6 +4,7 @@ import dev.tollgate.spark.plan.Listing;
 import dev.tollgate.spark.plan.Summaries;
 import dev.tollgate.spark.write.DroppedTable;
 import java.util.List;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -13,8 +14,9 @@ import scala.runtime.BoxedUnit;
 
 /** What the extension adds to Spark's planning. */
 final class Rules {
-    /** Each of these would change a plan, or move data, after it has been placed. */
+    /** The first answers from a listing that no scan checks. The rest change a plan, or move data, once it is placed. */
     private static final List<String> SWITCHED_OFF = List.of(
+            "spark.sql.optimizer.metadataOnly",
             "spark.sql.adaptive.enabled",
             "spark.sql.optimizer.dynamicPartitionPruning.enabled",
             "spark.sql.optimizer.runtime.bloomFilter.enabled",
@@ -27,7 +29,7 @@ final class Rules {
         extensions.injectPlanNormalizationRule(session -> new Rule<LogicalPlan>() {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
-                SWITCHED_OFF.forEach(key -> session.conf().set(key, false));
+                switchOff(session);
                 Summaries.noteWritten(plan);
                 return plan;
             }
@@ -48,5 +50,12 @@ final class Rules {
                 return new PlanRule(session);
             }
         });
+    }
+
+    /** Spark logs a warning each time that a deprecated setting is set, so only those that are on are. */
+    static void switchOff(SparkSession session) {
+        SWITCHED_OFF.stream()
+                .filter(key -> !session.conf().get(key).equals("false"))
+                .forEach(key -> session.conf().set(key, false));
     }
 }

@@ -60,9 +60,18 @@ public final class Cutter {
 
     /** Each comes after its feeds, so the last makes the result. */
     public List<Fragment> cut(SparkPlan whole) {
+        return cut(whole, Need.ROWS);
+    }
+
+    /** The result has plain Spark's partitions, since any later statement may sample them. */
+    public List<Fragment> cutForCache(SparkPlan whole) {
+        return cut(whole, followsAScan(whole) ? Need.PARTITIONS : Need.ROWS);
+    }
+
+    private List<Fragment> cut(SparkPlan whole, Need need) {
         Plans.nodes(whole).forEach(Steps::check);
         SparkPlan plan = withLimitsPushedDown(whole);
-        add(kindOf(plan, Need.ROWS), plan, Need.ROWS);
+        add(kindOf(plan, need), plan, need);
         return made;
     }
 
@@ -144,6 +153,16 @@ public final class Cutter {
         boolean keepsOrder =
                 step instanceof BroadcastExchangeExec || step.outputPartitioning() instanceof RoundRobinPartitioning;
         return Steps.need(step).and(keepsOrder ? Need.PARTITIONS : Need.ROWS);
+    }
+
+    /** Whether the places of its rows depend on how a scan is divided. A limit's rows are sorted, or left open by SQL. */
+    private static boolean followsAScan(SparkPlan step) {
+        if (step instanceof TakeOrderedAndProjectExec || step instanceof CollectLimitExec) {
+            return false;
+        }
+        return step instanceof FileSourceScanExec
+                || (needBelow(step, Need.PARTITIONS) != Need.ROWS
+                        && Plans.children(step).stream().anyMatch(Cutter::followsAScan));
     }
 
     /** Whether it gives the same rows however its one scan is divided. */

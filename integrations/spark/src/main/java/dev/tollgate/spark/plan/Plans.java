@@ -10,6 +10,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.expressions.AttributeReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.execution.ExecSubqueryExpression;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.ScalarSubquery;
@@ -39,17 +40,31 @@ public final class Plans {
         return Scala.list(step.expressions()).stream().flatMap(Plans::parts);
     }
 
-    /** The plan with something else for each scalar subquery. */
-    public static SparkPlan replaceSubqueries(SparkPlan plan, Function<ScalarSubquery, Expression> value) {
-        return withoutSubqueriesInCacheScans(plan).transformAllExpressions(new AbstractPartialFunction<>() {
+    /** The plan with a value for each scalar subquery. */
+    public static SparkPlan replaceSubqueries(SparkPlan plan, Function<ScalarSubquery, Literal> value) {
+        return withConstantsInFileScans(replace(
+                withoutSubqueriesInCacheScans(plan),
+                ScalarSubquery.class,
+                subquery -> new SubqueryValue(value.apply(subquery))));
+    }
+
+    /** A scan skips folders and parts of files only by constants. Spark too gives it a subquery's value as one. */
+    private static SparkPlan withConstantsInFileScans(SparkPlan plan) {
+        return plan instanceof FileSourceScanExec
+                ? replace(plan, SubqueryValue.class, value -> value.literal)
+                : mapChildren(plan, Plans::withConstantsInFileScans);
+    }
+
+    private static <T> SparkPlan replace(SparkPlan plan, Class<T> kind, Function<T, Expression> change) {
+        return plan.transformAllExpressions(new AbstractPartialFunction<>() {
             @Override
             public boolean isDefinedAt(Expression expression) {
-                return expression instanceof ScalarSubquery;
+                return kind.isInstance(expression);
             }
 
             @Override
             public Expression apply(Expression expression) {
-                return value.apply((ScalarSubquery) expression);
+                return change.apply(kind.cast(expression));
             }
         });
     }

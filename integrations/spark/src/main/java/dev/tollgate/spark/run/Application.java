@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
@@ -52,6 +53,7 @@ public final class Application extends SparkListener {
 
     private final Map<Runnable, CompletableFuture<?>> releases = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> dueForDeletion = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService scratchKeeper;
     private @Nullable Topology topology;
     private long topologyNanos;
 
@@ -76,6 +78,7 @@ public final class Application extends SparkListener {
         sizes = new Sizes(scratch.resolve("learned-sizes"));
         executors = new Executors(context, settings);
         scratchOwner = ScratchOwner.of(context.conf());
+        scratchKeeper = scratchOwner.keepFresh(scratch.toString(), ScratchOwner.FRESH_EVERY);
         context.addSparkListener(this);
     }
 
@@ -156,6 +159,7 @@ public final class Application extends SparkListener {
                 .handle((nothing, fault) -> true)
                 .completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .join();
+        scratchKeeper.shutdown();
         scratchOwner.deleteAll(settings.site(settings.home()).scratch());
         RUNNING.remove(context);
         client.close();

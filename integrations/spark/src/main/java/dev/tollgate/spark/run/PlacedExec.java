@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -140,7 +140,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     @Override
     public Iterator<InternalRow> executeToIterator() {
-        return run(any -> {}, (statement, result) -> {
+        return run(statement -> statement.run(value.plan, any -> {}), (statement, result) -> {
             var rows = result.reader();
             Application.whenUnreachable(rows, statement.scratch::deleteAtHome);
             return CollectionConverters.asScala(rows);
@@ -158,7 +158,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
                 sparkContext(),
                 () -> session()
                         .withActive(() -> SQLExecution.withSQLConfPropagated(
-                                session(), () -> run(this::checkForAnyCaller, PlacedExec::rdd))));
+                                session(), () -> run(this::runForAnyCaller, PlacedExec::rdd))));
     }
 
     /** Makes the rows before the statement that reads the cache holds a lease. */
@@ -166,17 +166,19 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         synchronized (value) {
             Ready ready = value.ready;
             if (ready == null) {
-                ready = run(any -> {}, (statement, result) -> new Ready(rdd(statement, result), result.residency()));
+                ready = run(
+                        statement -> statement.runForCache(value.plan),
+                        (statement, result) -> new Ready(rdd(statement, result), result.residency()));
                 value.ready = ready;
             }
             return ready.residency();
         }
     }
 
-    private <T> T run(Consumer<Residency> check, BiFunction<Statement, Statement.Result, T> use) {
+    private <T> T run(Function<Statement, Statement.Result> make, BiFunction<Statement, Statement.Result, T> use) {
         Statement statement = statement();
         try {
-            T used = use.apply(statement, statement.run(value.plan, check));
+            T used = use.apply(statement, make.apply(statement));
             statement.scratch.deleteAbroad();
             return used;
         } catch (Throwable fault) {
@@ -194,6 +196,10 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         RDD<InternalRow> rows = statement.rdd(result);
         Application.whenUnreachable(rows, statement.scratch::deleteAtHome);
         return rows;
+    }
+
+    private Statement.Result runForAnyCaller(Statement statement) {
+        return statement.run(value.plan, this::checkForAnyCaller);
     }
 
     private void checkForAnyCaller(Residency rows) {

@@ -109,20 +109,22 @@ final class Scratch {
             application.context.clearJobTags();
             application.context.clearJobGroup();
             String scratch = application.settings.site(site).scratch();
+            ScratchOwner driver = owner;
             try {
                 Pin pin = application.executors.pins().pin(site, 1);
                 Slots.forChore(application.context, pin, () -> {
-                    once(pin).foreach(unused -> folders.forEach(own -> ScratchOwner.delete(scratch, own)));
+                    once(pin).foreach(unused -> folders.forEach(own -> driver.delete(scratch, own)));
                     return true;
                 });
             } catch (Exception fault) {
                 LOG.warn("Cannot delete {} at {} now: {}", folders, site, fault.getMessage());
+                due.addAll(folders); // For the next statement that ends there.
             }
         }
     }
 
     void deleteAtHome() {
-        ScratchOwner.delete(home.scratch(), folder);
+        owner.delete(home.scratch(), folder);
     }
 
     private JavaRDD<Integer> once(Pin pin) {

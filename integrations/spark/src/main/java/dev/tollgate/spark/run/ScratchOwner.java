@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkConf;
+import org.apache.spark.util.ThreadUtils;
 
 /**
  * The driver that some scratch folders belong to. A stopped or killed one can start no job, so each executor deletes them as
@@ -27,6 +30,9 @@ record ScratchOwner(String prefix, String host, int port) implements Serializabl
     /** For the files of a site whose executors were killed along with their driver. */
     private static final Duration ORPHAN_AGE = Duration.ofDays(7);
 
+    /** Far less than an orphan's age. */
+    static final Duration FRESH_EVERY = Duration.ofHours(1);
+
     /** A driver that stops closes its port soon after it has told its executors to go. */
     private static final int PATIENCE_MS = 5000;
 
@@ -37,13 +43,24 @@ record ScratchOwner(String prefix, String host, int port) implements Serializabl
                 KIND + UUID.randomUUID() + "-", driver.get("spark.driver.host"), driver.getInt("spark.driver.port", 0));
     }
 
-    /** Also deletes any orphans. */
-    static void delete(String scratch, String folder) {
+    /** Also deletes any orphans of other drivers. */
+    void delete(String scratch, String folder) {
         long orphanedMs = System.currentTimeMillis() - ORPHAN_AGE.toMillis();
         deleteIf(
                 scratch,
                 file -> file.getName().equals(folder)
-                        || (file.getName().startsWith(KIND) && file.lastModified() < orphanedMs));
+                        || (file.getName().startsWith(KIND) && !owns(file) && file.lastModified() < orphanedMs));
+    }
+
+    /** Until the timer is shut down, no other driver takes its folders there for orphans. A cache keeps one for any time. */
+    ScheduledExecutorService keepFresh(String scratch, Duration period) {
+        ScheduledExecutorService timer = ThreadUtils.newDaemonSingleThreadScheduledExecutor("tollgate-scratch");
+        var unused = timer.scheduleWithFixedDelay(
+                () -> list(scratch, this::owns).forEach(folder -> folder.setLastModified(System.currentTimeMillis())),
+                period.toMillis(),
+                period.toMillis(),
+                TimeUnit.MILLISECONDS);
+        return timer;
     }
 
     String newFolder() {
@@ -51,7 +68,7 @@ record ScratchOwner(String prefix, String host, int port) implements Serializabl
     }
 
     void deleteAll(String scratch) {
-        deleteIf(scratch, file -> file.getName().startsWith(prefix));
+        deleteIf(scratch, this::owns);
     }
 
     /** On an executor. One that leaves while its driver lives deletes nothing, since a query may still need the files. */
@@ -77,9 +94,15 @@ record ScratchOwner(String prefix, String host, int port) implements Serializabl
         }
     }
 
+    private boolean owns(File file) {
+        return file.getName().startsWith(prefix);
+    }
+
     private static void deleteIf(String scratch, Predicate<File> unwanted) {
-        Stream.ofNullable(new File(scratch).listFiles(unwanted::test))
-                .flatMap(Stream::of)
-                .forEach(FileUtils::deleteQuietly);
+        list(scratch, unwanted).forEach(FileUtils::deleteQuietly);
+    }
+
+    private static Stream<File> list(String scratch, Predicate<File> chosen) {
+        return Stream.ofNullable(new File(scratch).listFiles(chosen::test)).flatMap(Stream::of);
     }
 }

@@ -45,6 +45,10 @@ public final class Statement implements AutoCloseable {
 
     private record Value(Literal literal, Residency residency) {}
 
+    private interface Cut {
+        List<Fragment> apply(Cutter cutter, SparkPlan plan);
+    }
+
     final SparkSession session;
     public final Application application;
     final Scratch scratch;
@@ -70,12 +74,16 @@ public final class Statement implements AutoCloseable {
      * @param check may refuse the rows' residency, before they are made
      */
     public Result run(SparkPlan plan, Consumer<Residency> check) {
-        return run(plan, true, check);
+        return run(plan, Cutter::cut, true, check);
+    }
+
+    Result runForCache(SparkPlan plan) {
+        return run(plan, Cutter::cutForCache, true, any -> {});
     }
 
     /** For a caller that reads the rows itself. */
     Result collect(SparkPlan plan) {
-        return run(plan, false, any -> {});
+        return run(plan, Cutter::cut, false, any -> {});
     }
 
     /** Only tasks at the driver's site can read it. */
@@ -109,15 +117,17 @@ public final class Statement implements AutoCloseable {
         scratch.deleteAtHome();
     }
 
-    private Result run(SparkPlan plan, boolean moreFollows, Consumer<Residency> check) {
+    private Result run(SparkPlan plan, Cut cut, boolean moreFollows, Consumer<Residency> check) {
         List<Residency> values = new ArrayList<>();
-        return run(withValues(plan, values), values, moreFollows, check);
+        return run(withValues(plan, values), cut, values, moreFollows, check);
     }
 
-    private Result run(SparkPlan plan, List<Residency> values, boolean moreFollows, Consumer<Residency> check) {
+    private Result run(
+            SparkPlan plan, Cut cut, List<Residency> values, boolean moreFollows, Consumer<Residency> check) {
         Residency constants = values.stream().reduce(Residency.ANYWHERE, Residency::and);
         var shared = session.sessionState().conf().exchangeReuseEnabled() ? byExchange : null;
-        List<Fragment> fragments = new Cutter(application.settings.folders(), constants, this::load, shared).cut(plan);
+        Cutter cutter = new Cutter(application.settings.folders(), constants, this::load, shared);
+        List<Fragment> fragments = cut.apply(cutter, plan);
         Fragment last = fragments.get(fragments.size() - 1);
         check.accept(last.output());
         Plans.nodes(plan).forEach(Statement::makeDeferredRows);
@@ -145,7 +155,7 @@ public final class Statement implements AutoCloseable {
         SparkPlan plan = withValues(placed.plan(), inner);
         Value value = bySubquery.get(plan.canonicalized());
         if (value == null || !session.sessionState().conf().subqueryReuseEnabled()) {
-            Result result = run(plan, inner, true, any -> {});
+            Result result = run(plan, Cutter::cut, inner, true, any -> {});
             value = new Value(onlyValue(subquery, result), result.residency());
             bySubquery.put(plan.canonicalized(), value);
         }

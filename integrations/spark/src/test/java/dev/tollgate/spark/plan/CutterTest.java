@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,6 +90,49 @@ class CutterTest {
             """)
     void runsWholeWhatDependsOnPartitions(String sql, String fragments) {
         assertThat(cut(spark.sql(sql))).isEqualTo(fragments);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT * FROM t WHERE k > 1                                                    | WHOLE*
+            SELECT /*+ REPARTITION(2) */ id FROM t                                         | WHOLE* FINAL
+            SELECT k, sum(id) FROM t GROUP BY k                                            | SPLIT3 FINAL
+            SELECT id FROM t ORDER BY k LIMIT 3                                            | SPLIT3 FINAL
+            SELECT id FROM t LIMIT 3                                                       | SPLIT3 FINAL
+            SELECT k, avg(id) FROM counted GROUP BY k                                      | SPLIT1 FINAL
+            SELECT * FROM home                                                             | WHOLE*[fra]
+            """)
+    void aCacheGetsPlainSparksPartitions(String sql, String fragments) {
+        Dataset<Row> rows = spark.sql(sql);
+        assertThat(describe(cutter(Residency.ANYWHERE).cutForCache(planOf(rows))))
+                .isEqualTo(fragments);
+    }
+
+    /** An RDD's rows, and so a checkpoint's, are cut as those of any statement are. */
+    @Test
+    @KnownBug("NEW224")
+    void anRddGetsPlainSparksPartitions() {
+        assertThat(cut(spark.table("t"))).isEqualTo("WHOLE*");
+    }
+
+    @Test
+    void aSubquerysBadPatternFailsOnlyARowThatReachesIt() {
+        String sql = "SELECT id FROM t WHERE IF(k < 0, string(id) RLIKE (SELECT max(origin) FROM t), true)";
+        assertThat(withValue(sql, "(").executeCollect()).hasSize(3);
+        assertThat(withValue(sql.replace("k < 0", "k > 0"), "2").executeCollect())
+                .isEmpty();
+        assertThatThrownBy(withValue(sql.replace("k < 0", "k > 0"), "(")::executeCollect)
+                .hasStackTraceContaining("Unclosed group");
+    }
+
+    @Test
+    void aSubquerysValuePrunesFoldersAndTellsExchangesApart() {
+        String pruned = "SELECT id FROM t WHERE origin = (SELECT max(origin) FROM t)";
+        assertThat(describe(cutter(Residency.ANYWHERE).cut(withValue(pruned, "sin"))))
+                .isEqualTo("SPLIT1");
+        String sql = "SELECT id, (SELECT max(origin) FROM t) FROM t";
+        assertThat(withValue(sql, "a").sameResult(withValue(sql, "a"))).isTrue();
+        assertThat(withValue(sql, "a").sameResult(withValue(sql, "b"))).isFalse();
     }
 
     @Test
@@ -195,10 +240,24 @@ class CutterTest {
     }
 
     private static String cut(Dataset<?> rows, Residency constants) {
+        return describe(cutter(constants).cut(planOf(rows)));
+    }
+
+    private static SparkPlan withValue(String sql, String value) {
+        return Plans.replaceSubqueries(planOf(spark.sql(sql)), subquery -> Literal.create(value, subquery.dataType()));
+    }
+
+    private static SparkPlan planOf(Dataset<?> rows) {
         Summaries.noteWritten(rows.queryExecution().analyzed());
-        SparkPlan plan = rows.queryExecution().executedPlan();
-        return new Cutter(new Folders(FOLDERS, "fra"), constants, cache -> Residency.ANYWHERE, new HashMap<>())
-                .cut(plan).stream().map(CutterTest::describe).collect(Collectors.joining(" "));
+        return rows.queryExecution().executedPlan();
+    }
+
+    private static Cutter cutter(Residency constants) {
+        return new Cutter(new Folders(FOLDERS, "fra"), constants, cache -> Residency.ANYWHERE, new HashMap<>());
+    }
+
+    private static String describe(List<Fragment> fragments) {
+        return fragments.stream().map(CutterTest::describe).collect(Collectors.joining(" "));
     }
 
     private static String describe(Fragment fragment) {
