@@ -10,6 +10,8 @@ Found by a tester that was a model, on real processes. `CASE WHEN id < 0 THEN o 
 
 **Test.** `CutterTest.aSubquerysBadPatternFailsOnlyARowThatReachesIt`. The test after it holds the pruning, and that plans with different values stay different.
 
+The test first passed without the fix: with whole-stage code off, as in our tests, Spark falls back on its interpreter.
+
 **Rerun.** The tester's case gives plain Spark's count. So do `date_format`, a bad pattern in a partition filter, and nine more statements with NULL, NaN, arrays and structs as values, in filters, sorts, aggregates and a window.
 One with a subquery in a join's key fails in plain Spark and here alike, with "has not finished".
 

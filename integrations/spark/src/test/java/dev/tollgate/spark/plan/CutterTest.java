@@ -118,11 +118,16 @@ class CutterTest {
     @Test
     void aSubquerysBadPatternFailsOnlyARowThatReachesIt() {
         String sql = "SELECT id FROM t WHERE IF(k < 0, string(id) RLIKE (SELECT max(origin) FROM t), true)";
-        assertThat(withValue(sql, "(").executeCollect()).hasSize(3);
-        assertThat(withValue(sql.replace("k < 0", "k > 0"), "2").executeCollect())
-                .isEmpty();
-        assertThatThrownBy(withValue(sql.replace("k < 0", "k > 0"), "(")::executeCollect)
-                .hasStackTraceContaining("Unclosed group");
+        String reached = sql.replace("k < 0", "k > 0");
+        // Without it, Spark falls back on its interpreter, which hides the fault.
+        spark.conf().set("spark.sql.codegen.wholeStage", true);
+        try {
+            assertThat(withValue(sql, "(").executeCollect()).hasSize(3);
+            assertThat(withValue(reached, "2").executeCollect()).isEmpty();
+            assertThatThrownBy(withValue(reached, "(")::executeCollect).hasStackTraceContaining("Unclosed group");
+        } finally {
+            spark.conf().set("spark.sql.codegen.wholeStage", false);
+        }
     }
 
     @Test
