@@ -37,7 +37,8 @@ final class Homes {
             CompletableFuture<String> suffix = ask(site);
             return new Asked(now, suffix, last != null && now - last.atUs < USABLE_US ? last.suffix : suffix);
         });
-        return asked.suffix.isDone() ? asked.suffix : asked.meanwhile;
+        // A caller that is interrupted cancels its future, and others share this one.
+        return (asked.suffix.isDone() ? asked.suffix : asked.meanwhile).copy();
     }
 
     /** Without an answer, as from the first release, the site's own home is the best guess. The submit says what is wrong. */

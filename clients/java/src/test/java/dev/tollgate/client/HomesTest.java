@@ -32,6 +32,16 @@ class HomesTest {
     }
 
     @Test
+    void aCallerThatGivesUpFailsNoOther() {
+        CompletableFuture<String> other = homes.suffixOf("fra");
+        homes.suffixOf("fra").cancel(false);
+        CompletableFuture<String> later = homes.suffixOf("fra");
+        asked.get(0).complete(new Home("@fra", "eu"));
+        assertThat(other).isCompletedWithValue("@fra");
+        assertThat(later).isCompletedWithValue("@fra");
+    }
+
+    @Test
     void aClusterThatCannotSayLeavesTheSitesOwn() {
         CompletableFuture<String> suffix = homes.suffixOf("fra");
         asked.get(0).completeExceptionally(TollgateException.unanswered("No such path."));
