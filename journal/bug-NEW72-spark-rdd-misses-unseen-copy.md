@@ -23,4 +23,4 @@ All four count 0 for a truly empty folder, and the right rows with and without t
 
 **Cost.** Two more of Spark's private fields are replaced. A `JobConf` that an application gives to `hadoopRDD` afterwards names the extension's filter.
 
-**Not covered.** An RDD of no files that was made before the first `SparkSession`, an `InputFormat` that lists without Hadoop's filter and finds nothing, and a folder that vanishes between the check and the listing that follows it.
+**The rest** is [NEW202](bug-NEW202-listings-that-were-not-checked.md), which is fixed, and [NEW201](bug-NEW201-rdd-listed-without-a-check.md), which is open.

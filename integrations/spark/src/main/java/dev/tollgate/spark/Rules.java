@@ -1,5 +1,7 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.plan.CheckedRelation;
+import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Listing;
 import dev.tollgate.spark.plan.Summaries;
 import dev.tollgate.spark.write.DroppedTable;
@@ -24,7 +26,7 @@ final class Rules {
 
     private Rules() {}
 
-    static void addTo(SparkSessionExtensions extensions) {
+    static void addTo(SparkSessionExtensions extensions, Folders folders) {
         // It runs before each plan is optimized, so a SET cannot undo it.
         extensions.injectPlanNormalizationRule(session -> new Rule<LogicalPlan>() {
             @Override
@@ -42,6 +44,7 @@ final class Rules {
         });
         extensions.injectCheckRule(session -> plan -> {
             DroppedTable.beforeAnyDrop(session, plan);
+            CheckedRelation.putIn(plan, folders);
             return BoxedUnit.UNIT;
         });
         extensions.injectColumnar(session -> new ColumnarRule() {

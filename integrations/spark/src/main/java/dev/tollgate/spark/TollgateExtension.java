@@ -26,7 +26,7 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
         Caller.addTo(extensions, settings);
         DriverReads.addTo(extensions, settings);
         JobGate.addTo(SparkContext.getOrCreate(), settings);
-        Rules.addTo(extensions);
+        Rules.addTo(extensions, settings.folders());
         return BoxedUnit.UNIT;
     }
 

@@ -19,6 +19,9 @@ import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.broadcast.TorrentBroadcastFactory;
 import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.deploy.SparkHadoopUtil$;
+import org.apache.spark.rdd.HadoopRDD;
+import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.BroadcastBlockId;
 import org.apache.spark.util.SerializableConfiguration;
 import org.jspecify.annotations.Nullable;
 import scala.reflect.ClassTag;
@@ -32,6 +35,7 @@ import scala.reflect.ClassTag;
  */
 final class RddListings {
     private static final String OWN_FILTER = "tollgate.input.pathFilter.class";
+    private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
     /** Hadoop makes one, and gives it the RDD's settings, as each listing begins. */
     static final class Filter extends Configured implements PathFilter {
@@ -60,6 +64,10 @@ final class RddListings {
         @Override
         public void addCredentials(JobConf conf) {
             super.addCredentials(conf);
+            // Its format may list without the filter. Spark's other callers are not about to list.
+            if (STACK.getCallerClass() == HadoopRDD.class) {
+                folders().forEach(folders -> check(folders, conf));
+            }
             addFilter(conf);
         }
     }
@@ -68,9 +76,7 @@ final class RddListings {
     private static final class NewApi extends TorrentBroadcastFactory {
         @Override
         public <T> Broadcast<T> newBroadcast(T value, boolean local, long id, boolean serialized, ClassTag<T> type) {
-            if (value instanceof SerializableConfiguration settings && settings.value() != null) {
-                addFilter(settings.value());
-            }
+            addFilterIfSettings(value);
             return super.newBroadcast(value, local, id, serialized, type);
         }
     }
@@ -84,6 +90,19 @@ final class RddListings {
             }
             FieldUtils.writeField(context.env().broadcastManager(), "broadcastFactory", new NewApi(), true);
         });
+        // An RDD may have been made before the first session.
+        BlockManager blocks = context.env().blockManager();
+        Scala.list(blocks.getMatchingBlockIds(id -> id instanceof BroadcastBlockId broadcast
+                        && broadcast.field().isEmpty()))
+                .stream()
+                .flatMap(id -> Scala.list(blocks.memoryStore().getValues(id).toList()).stream())
+                .forEach(values -> addFilterIfSettings(values.next()));
+    }
+
+    private static void addFilterIfSettings(Object broadcast) {
+        if (broadcast instanceof SerializableConfiguration settings && settings.value() != null) {
+            addFilter(settings.value());
+        }
     }
 
     private static void addFilter(Configuration conf) {

@@ -16,7 +16,9 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.UnresolvedDataSource;
 import org.apache.spark.sql.execution.FileSourceScanExec;
@@ -28,6 +30,7 @@ import org.apache.spark.sql.execution.datasources.NoopCache$;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.Option;
 import scala.Tuple2;
+import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -39,15 +42,33 @@ public final class Listing {
     /** With a number, it names an option that holds one of the paths or patterns that a reader was given. */
     private static final String PATTERN = "tollgate.pattern.";
 
-    private final FileSourceScanExec step;
     private final HadoopFsRelation relation;
+    private final Seq<Expression> partitionFilters;
+    private final Seq<Expression> dataFilters;
+    private final Option<TableIdentifier> table;
     private final Folders folders;
     private final Configuration conf;
 
     Listing(FileSourceScanExec step, Folders folders) {
-        this.step = step;
+        this(step.relation(), step.partitionFilters(), step.dataFilters(), step.tableIdentifier(), folders);
+    }
+
+    /** Of all its files. */
+    Listing(HadoopFsRelation relation, Option<TableIdentifier> table, Folders folders) {
+        this(relation, Scala.seq(List.of()), Scala.seq(List.of()), table, folders);
+    }
+
+    private Listing(
+            HadoopFsRelation relation,
+            Seq<Expression> partitionFilters,
+            Seq<Expression> dataFilters,
+            Option<TableIdentifier> table,
+            Folders folders) {
+        this.relation = relation;
+        this.partitionFilters = partitionFilters;
+        this.dataFilters = dataFilters;
+        this.table = table;
         this.folders = folders;
-        relation = step.relation();
         conf = relation.sparkSession().sessionState().newHadoopConfWithOptions(relation.options());
     }
 
@@ -75,6 +96,13 @@ public final class Listing {
                         .mapChildren(Listing::keepingPatterns);
     }
 
+    /** For files that need not lie in known folders. */
+    void check(List<Path> named) {
+        check(
+                named,
+                named.stream().flatMap(file -> folders.enclosing(file).stream()).collect(Collectors.toSet()));
+    }
+
     /** Refuses a scan of those files, if they may not be all. */
     void check(List<Path> scanned, Set<Folder> seen) {
         if (folders.all().stream().noneMatch(folders::isAbroad)) {
@@ -82,7 +110,7 @@ public final class Listing {
         }
         try {
             FileIndex index = relation.location() instanceof CatalogFileIndex catalog
-                    ? catalog.filterPartitions(step.partitionFilters())
+                    ? catalog.filterPartitions(partitionFilters)
                     : relation.location();
             List<Folder> unseen = Stream.concat(given(), Scala.list(index.rootPaths()).stream())
                     .map(Scan::tableOf)
@@ -98,7 +126,7 @@ public final class Listing {
         } catch (PlacementException refusal) {
             // The table's next statement then lists it anew. To refresh this list could change the types of its
             // partitions.
-            Scala.list(step.tableIdentifier().toList())
+            Scala.list(table.toList())
                     .forEach(relation.sparkSession().sessionState().catalog()::invalidateCachedTable);
             throw refusal;
         }
@@ -133,10 +161,9 @@ public final class Listing {
         }
 
         // A DataFrame that has run keeps its scan's files even after their list has been refreshed.
-        Set<String> wanted =
-                withParents(Scala.list(index.listFiles(step.partitionFilters(), step.dataFilters())).stream()
-                        .flatMap(partition -> Scala.list(partition.files()).stream())
-                        .map(file -> file.getPath()));
+        Set<String> wanted = withParents(Scala.list(index.listFiles(partitionFilters, dataFilters)).stream()
+                .flatMap(partition -> Scala.list(partition.files()).stream())
+                .map(file -> file.getPath()));
         for (Path gap : gaps) {
             if (wanted.contains(Folder.normal(gap))) {
                 throw stale(gap);
@@ -213,7 +240,7 @@ public final class Listing {
         Folder folder = folders.of(missed);
         return new PlacementException("Spark listed this table's files when the driver did not see " + missed
                 + ", which is kept at " + folder.sites() + ", so the result would lack its rows. "
-                + (step.tableIdentifier().isDefined()
+                + (table.isDefined()
                         ? "Run the statement again, on a new DataFrame if it uses one."
                         : "Make the view or DataFrame again."));
     }

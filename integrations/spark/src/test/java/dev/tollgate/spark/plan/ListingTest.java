@@ -192,6 +192,45 @@ class ListingTest {
         assertThat(whileUnmounted(() -> scanned(read("t/*")))).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"t, 4", "t/*/day=1, 2", "t/*/*/*.csv, 4"})
+    void theInputFilesOfADataFrameAreAllOrRefused(String paths, int files) throws IOException {
+        Dataset<Row> early = whileUnmounted(() -> {
+            Dataset<Row> rows = read(paths);
+            assertThatThrownBy(() -> inputFiles(rows)).hasMessageContaining("sees nothing in");
+            return rows;
+        });
+        assertThatThrownBy(() -> inputFiles(early)).hasMessageContaining("Make the view or DataFrame again");
+        assertThat(inputFiles(read(paths)))
+                .hasSize(files)
+                .containsExactly(read(paths).inputFiles());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 4", "day = 1, 2"})
+    void soAreThoseOfATable(String filter, int files) throws IOException {
+        createTable("t");
+        whileUnmounted(
+                () -> assertThatThrownBy(() -> inputFiles(spark.table("t").where(filter)))
+                        .hasMessageContaining("sees nothing in"));
+        assertThat(inputFiles(spark.table("t").where(filter))).hasSize(files);
+        assertThat(inputFiles(spark.table("t").where("o = 'fra'"))).hasSize(2);
+    }
+
+    @Test
+    void inputFilesMayHaveAnyNameAndLieInNoKnownFolder(@TempDir Path unknown) throws IOException {
+        Files.writeString(Files.createDirectory(shard.resolve("day=a b%25")).resolve("c d%.csv"), "1\n");
+        assertThat(inputFiles(read("t"))).hasSize(5);
+        assertThat(inputFiles(read("t/*/day=a*"))).hasSize(1);
+        Files.writeString(unknown.resolve("rows.csv"), "1\n");
+        assertThat(inputFiles(reader().csv(unknown.toString()))).hasSize(1);
+    }
+
+    private String[] inputFiles(Dataset<Row> rows) {
+        CheckedRelation.putIn(rows.queryExecution().analyzed(), folders);
+        return rows.inputFiles();
+    }
+
     private void nestFraInSin() {
         folders = new Folders(
                 List.of(
