@@ -5,6 +5,7 @@ import dev.tollgate.spark.plan.Steps;
 import dev.tollgate.spark.run.Application;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.spark.write.DeltaWrite;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.FileWrite;
@@ -50,10 +51,15 @@ final class PlanRule extends Rule<SparkPlan> {
             return VariableWrite.guarded(set, settings.sites().keySet());
         }
         Destinations destinations = new Destinations(session, settings.folders());
-        destinations.check(command);
+        try {
+            destinations.check(command);
+        } catch (RuntimeException refusal) {
+            DroppedTable.restoreAny();
+            throw refusal;
+        }
         return command instanceof DataWritingCommandExec write
                 ? FileWrite.guarded(write, destinations)
-                : DroppedTable.restoredOnRefusal(command);
+                : DroppedTable.restoredOnRefusal(DeltaWrite.guarded(session, command));
     }
 
     private static boolean isCommand(SparkPlan plan) {

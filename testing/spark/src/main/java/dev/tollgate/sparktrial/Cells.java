@@ -77,6 +77,16 @@ enum Cells {
         }
     },
 
+    INPUT_FILES {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            return Stream.of(spark.sql(sql).inputFiles())
+                    .sorted()
+                    .map(RowFactory::create)
+                    .toList();
+        }
+    },
+
     OBSERVE {
         @Override
         List<Row> run(SparkSession spark, String sql) {
@@ -139,6 +149,22 @@ enum Cells {
         @Override
         List<Row> run(SparkSession spark, String sql) {
             spark.sql(sql).write().parquet(spark.conf().get(FOLDER) + "/new");
+            return List.of();
+        }
+    },
+
+    OVERWRITE_SAVED_TABLE_BY_JDBC {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            spark.sql(sql).write().format("jdbc").mode("overwrite").saveAsTable("mine.saved");
+            return List.of();
+        }
+    },
+
+    OVERWRITE_VIEW {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            spark.sql(sql).write().mode("overwrite").saveAsTable("mine.viewed");
             return List.of();
         }
     },

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Delta's commands find the files to rewrite by {@code input_file_name()}, and write without Spark's own command. */
 record DeltaTables(Trial trial) {
@@ -57,7 +58,9 @@ record DeltaTables(Trial trial) {
         Path abroad = trial.lake.root().resolve("customers/delta");
         refused(placed, create("abroad", abroad) + SOME + 990, "is kept at [iad]");
         trial.checks.that(!Files.exists(abroad), "something was written to a folder at iad");
+        newTablesAbroad(placed, abroad.getParent());
         plain.rows(create("abroad", abroad) + SOME + 990);
+        placed.rows("CREATE TABLE named USING delta LOCATION '" + abroad + "'");
         refused(placed, "DELETE FROM delta.`" + abroad + "` WHERE weight_kg = 995", "is kept at [iad]");
         plain.rows("INSERT INTO abroad VALUES (-1, 1)"); // To restore the present version would do nothing.
         for (String upkeep : UPKEEP) {
@@ -70,6 +73,37 @@ record DeltaTables(Trial trial) {
                 placed,
                 create("loose", written.resolve("loose")) + "SELECT seq FROM readings WHERE origin = 'fra' AND day = 1",
                 "readings-fra may reach only [fra]");
+        homeIsFullAfterACommit(placed, written.resolve("crowded"));
+    }
+
+    private void newTablesAbroad(Analyst placed, Path abroad) {
+        Path folder = abroad.resolve("_far/t");
+        placed.rows("CREATE DATABASE far LOCATION '" + folder.getParent() + "'");
+        for (String verb : List.of("CREATE TABLE ", "CREATE OR REPLACE TABLE ")) {
+            for (String name : List.of("far.t", "delta.`" + folder + "`")) {
+                refused(placed, verb + name + " USING delta AS SELECT 1 AS id", "is kept at [iad]");
+                refused(placed, verb + name + " (id INT) USING delta", "is kept at [iad]");
+            }
+            refused(placed, verb + "t (id INT) USING delta LOCATION '" + folder + "'", "is kept at [iad]");
+        }
+        trial.checks.that(!Files.exists(folder), "a table was made in a folder at iad");
+    }
+
+    /** An empty table takes no query until its commit is made. Without a checksum, Delta then reads its log. */
+    private void homeIsFullAfterACommit(Analyst placed, Path folder) throws Exception {
+        String label = "the driver's site is full after a commit";
+        placed.rows("SET spark.tollgate.maxWaitSeconds = 0");
+        placed.rows("SET spark.databricks.delta.writeChecksumFile.enabled = false");
+        String other = trial.estate.hold("other", Lake.HOME, Estate.CORES);
+        CompletableFuture<Analyst.Reply> running =
+                placed.send(label, "CREATE TABLE crowded (id INT) USING delta LOCATION '" + folder + "'");
+        Processes.await("it to wait", () -> trial.estate.hasWaiting() || running.isDone());
+        trial.checks.that(Files.exists(folder.resolve("_delta_log/00000000000000000000.json")), "it made no commit");
+        trial.checks.that(!running.isDone(), "it did not wait for room");
+        refused(placed, "INSERT INTO parcels VALUES (1)", "did not admit the query");
+        trial.estate.tollgate("cancel", other);
+        System.out.println("== " + label + "\n   " + running.join().error());
+        trial.checks.that(running.join().error().isEmpty(), "it was refused after its commit");
     }
 
     private static String create(String table, Path folder) {

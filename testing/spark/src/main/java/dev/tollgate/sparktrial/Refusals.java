@@ -53,6 +53,8 @@ record Refusals(Trial trial, Analyst analyst) {
         Path shard = parcels.resolve("origin=sin");
         Path elsewhere = Files.move(shard, trial.lake.root().resolve("unmounted"));
         refused("SELECT count(*) FROM parquet.`" + parcels + "`", "sees nothing in");
+        String files = Cells.INPUT_FILES.of("SELECT * FROM parquet.`" + parcels + "`");
+        refused(files, "sees nothing in");
         Files.createDirectory(shard);
         refused("SELECT count(*) FROM parquet.`" + parcels + "/origin=*`", "sees nothing in");
         Path added = Files.createDirectory(shard.resolve("day=1"));
@@ -64,6 +66,7 @@ record Refusals(Trial trial, Analyst analyst) {
         Files.delete(shard);
         Files.move(elsewhere, shard);
         refused("SELECT count(*) FROM early", "Make the view or DataFrame again");
+        trial.checks.that(analyst.rows(files).equals(trial.reference.rows(files)), "those are not plain Spark's files");
         same("SELECT count(*) FROM parquet.`" + parcels + "`", Set.of("fra", "sin"));
     }
 
@@ -150,6 +153,10 @@ record Refusals(Trial trial, Analyst analyst) {
         refused("INSERT OVERWRITE heavy " + HEAVY, "over_budget");
         refused(Cells.OVERWRITE_SAVED_TABLE.of(HEAVY), "over_budget");
         refused(Cells.WRITE_NEW_FOLDER.of(HEAVY), "over_budget");
+        analyst.rows("CREATE VIEW mine.viewed AS SELECT 1 AS id");
+        refused(Cells.OVERWRITE_VIEW.of(HEAVY), "over_budget");
+        succeeds("DROP VIEW mine.viewed");
+        refused(Cells.OVERWRITE_SAVED_TABLE_BY_JDBC.of(HEAVY), "before Tollgate has admitted");
         refused(Cells.OVERWRITE_BY_JDBC.of(HEAVY), "before Tollgate has admitted");
         analyst.rows("RESET spark.tollgate.maxUsd");
         refused(Cells.OVERWRITE_SAVED_TABLE.of(HEAVY + " AND raise_error(carrier) IS NULL"), "USER_RAISED");

@@ -16,8 +16,8 @@ record Stages(Trial trial, Analyst analyst) {
     private static final String COUNT = "SELECT count(*)" + AT_SIN;
     private static final String OTHER_TENANT = "other";
 
-    /** The 10 s for which Tollgate may be out of reach, the second between two probes, and half of one to report it. */
-    private static final double MOST_OUTAGE_S = 11.5;
+    /** The 10 s for which Tollgate may be out of reach, and half a second to report it. */
+    private static final double MOST_OUTAGE_S = 10.5;
 
     private static final int BRIEF_OUTAGE_S = 6;
 

@@ -35,8 +35,6 @@ final class Admission {
     /** A cluster whose line is full rejects at once, whatever the wait. */
     private static final Duration BETWEEN_ASKS = Duration.ofMillis(200);
 
-    private static final Duration BETWEEN_PROBES = Duration.ofSeconds(1);
-
     /** A quote is for the bill alone, so it asks for next to no bandwidth. */
     private static final double QUOTED_S = 86_400;
 
@@ -51,6 +49,7 @@ final class Admission {
     Admission(Application application, SparkSession session) {
         this.application = application;
         caller = Caller.of(session, application.settings);
+        begun = DeltaCommits.anyWasMade();
     }
 
     boolean hasBegun() {
@@ -60,7 +59,8 @@ final class Admission {
     /** Makes calls to Tollgate, during which the statement can be cancelled. */
     <T> T await(Supplier<T> calls) {
         try {
-            return Cancellation.during(application.context, () -> Contact.during(this::probe, BETWEEN_PROBES, calls));
+            return Cancellation.during(
+                    application.context, () -> Contact.during(this::probe, Application.BETWEEN_PROBES, calls));
         } catch (TollgateException fault) {
             throw new PlacementException(
                     (fault.status() == 0

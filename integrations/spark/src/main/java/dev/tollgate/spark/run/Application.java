@@ -41,6 +41,9 @@ public final class Application extends SparkListener {
     /** An analyst waits this long to hear that Tollgate is down. It outlasts an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** An outage may begin just after a probe, so the next one has that much less patience. */
+    static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
+
     private static final Duration TOPOLOGY_AGE = Duration.ofMinutes(1);
 
     final SparkContext context;
@@ -70,7 +73,7 @@ public final class Application extends SparkListener {
             }
             client = TollgateClient.connect(
                     options.withAuthority(credentials.caFile() == null ? null : Path.of(credentials.caFile()))
-                            .withPatience(PATIENCE));
+                            .withPatience(PATIENCE.minus(BETWEEN_PROBES)));
         } catch (IOException fault) {
             throw new PlacementException("Tollgate's extension cannot start: " + fault, fault);
         }

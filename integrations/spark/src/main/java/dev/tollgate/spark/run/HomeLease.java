@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Cores at the driver's site, for jobs that are no part of a plan: a write's, and those of an RDD. They stop if it is lost. */
 public final class HomeLease {
+    static final String CANCELLED_BY = "by Tollgate";
+
     /** As for a step of a plan. */
     private static final int PARTS_OF_A_SITE = 4;
 
@@ -113,7 +115,7 @@ public final class HomeLease {
             application.context.removeJobTag(jobTag);
             if (!completed && !application.context.isStopped()) {
                 // An interrupted caller leaves its job running.
-                application.context.cancelJobsWithTag(jobTag, "by Tollgate");
+                application.context.cancelJobsWithTag(jobTag, CANCELLED_BY);
                 slots.awaitIdle(); // The caller may start the same work again.
             }
             end(completed);
@@ -151,7 +153,7 @@ public final class HomeLease {
             }
             if (why != null) {
                 stopped = why;
-                application.context.cancelJobsWithTag(jobTag, "by Tollgate. " + why.getMessage());
+                application.context.cancelJobsWithTag(jobTag, CANCELLED_BY + ". " + why.getMessage());
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Lease.WATCH_MS));
         }

@@ -20,19 +20,25 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.command.RunnableCommand;
+import org.apache.spark.sql.execution.datasources.DataSource;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.v2.AppendDataExecV1;
 import org.apache.spark.sql.execution.datasources.v2.AtomicCreateTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.CreateTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.CreateTableExec;
 import org.apache.spark.sql.execution.datasources.v2.ReplaceTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
+import org.apache.spark.sql.sources.CreatableRelationProvider;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import scala.Option;
 
@@ -55,10 +61,35 @@ public record Destinations(SparkSession session, Folders folders) {
         } else if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
             throw changesFirst(command.nodeName());
         } else if (command instanceof AtomicCreateTableAsSelectExec create) {
-            checkPath(create.tableSpec().location());
+            changes.created(create.catalog(), create.ident(), create.tableSpec())
+                    .forEach(this::checkPath);
         } else if (command instanceof AtomicReplaceTableAsSelectExec replace) {
-            checkPath(replace.tableSpec().location());
+            // Delta's catalog stages only its own tables, and drops any other at once.
+            if (DeltaWrite.isDeltas(replace.catalog())
+                    && !replace.tableSpec().provider().forall("delta"::equalsIgnoreCase)) {
+                throw changesFirst(command.nodeName());
+            }
+            changes.created(replace.catalog(), replace.ident(), replace.tableSpec())
+                    .forEach(this::checkPath);
+        } else if (command instanceof CreateTableExec create
+                && create.tableSpec().provider().exists("delta"::equalsIgnoreCase)) {
+            // To name a table that is already there writes nothing.
+            checkChanges(changes.created(create.catalog(), create.identifier(), create.tableSpec())
+                    .filter(table -> !hasDeltaLog(table)));
+        } else if (command instanceof ExecutedCommandExec run
+                && run.cmd() instanceof CreateDataSourceTableAsSelectCommand create) {
+            checkCreation(create.table());
+        } else if (command instanceof ExecutedCommandExec run
+                && run.cmd() instanceof InsertIntoDataSourceCommand insert) {
+            if (insert.overwrite()
+                    && !DeltaWrite.isDeltas(insert.logicalRelation().relation())) {
+                throw changesFirst("An overwrite of this source");
+            }
+            checkFilesOf(insert.logicalRelation());
         } else if (command instanceof V1FallbackWriters write) {
+            if (!(write instanceof AppendDataExecV1) && !DeltaWrite.isDeltas(write.table())) {
+                throw changesFirst("An overwrite of this source");
+            }
             var properties = write.table().properties();
             checkPath(Option.apply(properties.getOrDefault("location", properties.get("path"))));
         } else if (command instanceof ExecutedCommandExec run && run.cmd() instanceof SaveIntoDataSourceCommand save) {
@@ -85,9 +116,7 @@ public record Destinations(SparkSession session, Folders folders) {
             return;
         }
         Path location = Plans.qualified(new Path(table.location()), conf());
-        String cannot =
-                "saveAsTable drops " + table.identifier() + " before Tollgate has admitted the query, and its files"
-                        + " cannot be set aside meanwhile. Overwrite it with insertInto or INSERT OVERWRITE. ";
+        String cannot = DroppedTable.cannotSetAside(table);
         for (Path path : deleted) {
             if (!Folder.normal(path).startsWith(Folder.normal(location))) {
                 throw new PlacementException(cannot + "The partition " + path + " lies outside its folder.");
@@ -141,16 +170,31 @@ public record Destinations(SparkSession session, Folders folders) {
     private void checkTarget(RunnableCommand change) {
         try {
             LogicalPlan target = (LogicalPlan) MethodUtils.invokeMethod(change, "target");
-            for (LogicalPlan leaf : Scala.list(target.collectLeaves())) {
-                if (leaf instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files) {
-                    Scala.list(files.location().rootPaths())
-                            .forEach(path -> folders.checkWrite(path, Residency.ANYWHERE));
-                }
-            }
+            Scala.list(target.collectLeaves()).forEach(this::checkFilesOf);
         } catch (ReflectiveOperationException unknown) {
             throw new PlacementException(
                     "Tollgate cannot tell which table " + change.getClass().getSimpleName() + " changes.", unknown);
         }
+    }
+
+    private void checkFilesOf(LogicalPlan target) {
+        if (target instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files) {
+            Scala.list(files.location().rootPaths()).forEach(path -> folders.checkWrite(path, Residency.ANYWHERE));
+        }
+    }
+
+    /** Spark makes a new table by an overwrite, whatever the mode. One of files is a command of its own, and is checked then. */
+    private void checkCreation(CatalogTable table) {
+        Class<?> source = DataSource.lookupDataSource(
+                table.provider().get(), session.sessionState().conf());
+        if (CreatableRelationProvider.class.isAssignableFrom(source)
+                && !session.sessionState().catalog().tableExists(table.identifier())) {
+            throw changesFirst("A write to a new table of " + table.provider().get());
+        }
+    }
+
+    private boolean hasDeltaLog(Path table) {
+        return Failable.getAsBoolean(() -> table.getFileSystem(conf()).exists(new Path(table, "_delta_log")));
     }
 
     private void checkChanges(Stream<Path> changed) {
@@ -166,8 +210,12 @@ public record Destinations(SparkSession session, Folders folders) {
 
     private void checkPath(Option<String> path) {
         if (path.isDefined()) {
-            folders.checkWrite(Plans.qualified(new Path(path.get()), conf()), Residency.ANYWHERE);
+            checkPath(new Path(path.get()));
         }
+    }
+
+    private void checkPath(Path path) {
+        folders.checkWrite(Plans.qualified(path, conf()), Residency.ANYWHERE);
     }
 
     private Configuration conf() {
@@ -175,7 +223,8 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     private static PlacementException changesFirst(String what) {
-        return new PlacementException(what + " would create or drop its table before Tollgate has admitted the query,"
-                + " and a refusal could not undo that. Append to it, or write to a table of files.");
+        return new PlacementException(
+                what + " would create, empty or drop its table before Tollgate has admitted the query,"
+                        + " and a refusal could not undo that. Append to it, or write to a table of files.");
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.spark.write;
 
+import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.run.Application;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
@@ -23,6 +25,7 @@ import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.plans.logical.View;
 import org.apache.spark.sql.classic.DataFrameWriter;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
@@ -44,10 +47,9 @@ public final class DroppedTable {
     private final ExternalCatalog catalog;
     private final CatalogTable table;
     private final Seq<CatalogTablePartition> partitions;
-    private final FileSystem files;
-    private final Path location;
+    private final Configuration conf;
 
-    /** Null for an external table, whose files a drop leaves. */
+    /** Null for a view, and for an external table, whose files a drop leaves. */
     private @Nullable Path aside;
 
     private DroppedTable(SparkSession session, DropTablePreEvent drop) throws IOException {
@@ -57,11 +59,10 @@ public final class DroppedTable {
                         && table.partitionColumnNames().nonEmpty()
                 ? catalog.listPartitions(drop.database(), drop.name(), Option.empty())
                 : Scala.seq(List.of());
-        location = new Path(table.location());
-        files = location.getFileSystem(session.sparkContext().hadoopConfiguration());
-        if (table.tableType().equals(CatalogTableType.MANAGED()) && files.exists(location)) {
-            aside = besides(location);
-            move(location, aside);
+        conf = session.sparkContext().hadoopConfiguration();
+        if (hasOwnFolder(table, conf)) {
+            aside = besides(location());
+            move(location(), aside);
         }
     }
 
@@ -76,6 +77,7 @@ public final class DroppedTable {
         }
         if (isDropping()) {
             new Destinations(session, Application.of(session).settings.folders()).checkDrop(table);
+            checkRoomBeside(table, session.sparkContext().hadoopConfiguration());
         }
         if (WATCHED.add(session.sharedState().externalCatalog())) {
             ExternalCatalogWithListener catalog = session.sharedState().externalCatalog();
@@ -101,12 +103,52 @@ public final class DroppedTable {
         return dropped == null ? command : new GuardedExec(dropped::replace, command);
     }
 
+    /** For a command that is refused as it is planned. */
+    public static void restoreAny() {
+        DroppedTable dropped = PENDING.get();
+        if (dropped != null && isInSaveAsTable()) {
+            PENDING.remove();
+            dropped.end(true);
+        }
+    }
+
     /** A new name, which Spark's listings skip. */
     static Path besides(Path location) {
         return new Path(location.getParent(), "." + location.getName() + "-dropped-" + UUID.randomUUID());
     }
 
+    /** Spark only logs a listener's fault, and then drops the table. So what would keep it from being set aside must show first. */
+    static void checkRoomBeside(CatalogTable table, Configuration conf) {
+        try {
+            if (hasOwnFolder(table, conf)) {
+                Path trial = besides(new Path(table.location()));
+                FileSystem files = trial.getFileSystem(conf);
+                if (!files.mkdirs(trial) || !files.delete(trial, false)) {
+                    throw new IOException("Cannot make " + trial + ".");
+                }
+            }
+        } catch (IOException fault) {
+            throw new PlacementException(cannotSetAside(table) + fault.getMessage(), fault);
+        }
+    }
+
+    static String cannotSetAside(CatalogTable table) {
+        return "saveAsTable drops " + table.identifier() + " before Tollgate has admitted the query, and its files"
+                + " cannot be set aside meanwhile. Overwrite it with insertInto or INSERT OVERWRITE. ";
+    }
+
+    private static boolean hasOwnFolder(CatalogTable table, Configuration conf) throws IOException {
+        if (!table.tableType().equals(CatalogTableType.MANAGED())) {
+            return false;
+        }
+        Path location = new Path(table.location());
+        return location.getFileSystem(conf).exists(location);
+    }
+
     private static @Nullable CatalogTable tableOf(LogicalPlan plan) {
+        if (plan instanceof View view) {
+            return view.isTempView() ? null : view.desc();
+        }
         if (plan instanceof Project padded) {
             return tableOf(padded.child()); // It has a CHAR column.
         }
@@ -154,7 +196,7 @@ public final class DroppedTable {
             if (putBack) {
                 restore();
             } else if (aside != null) {
-                files.delete(aside, true);
+                files().delete(aside, true);
             }
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
@@ -167,13 +209,21 @@ public final class DroppedTable {
             catalog.createPartitions(table.database(), table.identifier().table(), partitions, true);
         }
         if (aside != null) {
-            files.delete(location, true); // The catalog has just made it, with no files.
-            move(aside, location);
+            files().delete(location(), true); // The catalog has just made it, with no files.
+            move(aside, location());
         }
     }
 
+    private Path location() {
+        return new Path(table.location());
+    }
+
+    private FileSystem files() throws IOException {
+        return location().getFileSystem(conf);
+    }
+
     private void move(Path from, Path to) throws IOException {
-        if (!files.rename(from, to)) {
+        if (!files().rename(from, to)) {
             throw new IOException("Cannot move the table's files from " + from + " to " + to + ".");
         }
     }

@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
+import org.apache.spark.sql.catalyst.plans.logical.TableSpec;
 import org.apache.spark.sql.connector.catalog.CatalogPlugin;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Identifier;
@@ -86,7 +87,9 @@ record FileChanges(SessionCatalog catalog) {
         } else if (command instanceof ReplaceTableExec replace) {
             return dropped(replace.catalog(), replace.ident());
         } else if (command instanceof AtomicReplaceTableExec replace) {
-            return logOf(replace.catalog(), replace.identifier());
+            return Stream.concat(
+                    logOf(replace.catalog(), replace.identifier()),
+                    created(replace.catalog(), replace.identifier(), replace.tableSpec()));
         } else if (command instanceof AtomicReplaceTableAsSelectExec replace) {
             return logOf(replace.catalog(), replace.ident());
         } else if (command instanceof AlterTableExec alter) {
@@ -101,6 +104,20 @@ record FileChanges(SessionCatalog catalog) {
     Stream<Path> searched(SparkPlan command) {
         return command instanceof ExecutedCommandExec run && run.cmd() instanceof RepairTableCommand repair
                 ? table(repair.tableName()).flatMap(this::whole)
+                : Stream.empty();
+    }
+
+    /** Where a catalog would put a new table. None if it has one of that name, or if only it knows. */
+    Stream<Path> created(TableCatalog owner, Identifier name, TableSpec spec) {
+        if (spec.location().isDefined()) {
+            return Stream.of(new Path(spec.location().get()));
+        } else if (!CatalogV2Util.isSessionCatalog(owner) || name.namespace().length != 1) {
+            return Stream.empty();
+        } else if (name.namespace()[0].equalsIgnoreCase("delta") && name.name().contains("/")) {
+            return Stream.of(new Path(name.name()));
+        }
+        return catalog.databaseExists(name.namespace()[0]) && !catalog.tableExists(name(name))
+                ? Stream.of(new Path(catalog.defaultTablePath(name(name))))
                 : Stream.empty();
     }
 

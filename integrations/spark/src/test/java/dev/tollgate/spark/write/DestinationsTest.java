@@ -1,5 +1,6 @@
 package dev.tollgate.spark.write;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,16 +12,29 @@ import dev.tollgate.spark.plan.Residency;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.AppendData;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
+import org.apache.spark.sql.catalyst.plans.logical.TableSpec;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Option;
+import scala.collection.immutable.Map;
+import scala.collection.immutable.Map$;
 
 /** The database {@code copied} is kept at fra and sin, and {@code own} at fra alone. The driver is at fra. */
 class DestinationsTest {
@@ -143,9 +157,70 @@ class DestinationsTest {
         check(sql);
     }
 
+    /** No folder can have the longer name that this one would get. */
+    @Test
+    void aTableThatCannotBeSetAsideIsNotDropped() throws Exception {
+        String name = "t".repeat(240);
+        spark.sql("CREATE TABLE own." + name + " (id INT) USING csv");
+        var catalog = spark.sharedState().externalCatalog();
+        var conf = spark.sparkContext().hadoopConfiguration();
+        DroppedTable.checkRoomBeside(catalog.getTable("own", "t"), conf);
+        assertThatThrownBy(() -> DroppedTable.checkRoomBeside(catalog.getTable("own", name), conf))
+                .hasMessageContaining("cannot be set aside");
+        assertThat(lake.resolve("own")).isDirectoryNotContaining("glob:**-dropped-*");
+    }
+
+    @Test
+    void aDatabasesTableIsOnlyAppendedTo() throws Exception {
+        var table = DataSourceV2Relation.create(new DatabaseTable(), Option.empty(), Option.empty());
+        LogicalPlan rows = spark.range(3).queryExecution().analyzed();
+        Map<String, String> options = Map$.MODULE$.empty();
+        destinations.check(plan(AppendData.byPosition(table, rows, options)));
+        SparkPlan overwrite = plan(OverwriteByExpression.byPosition(table, rows, Literal.TrueLiteral(), options));
+        assertThatThrownBy(() -> destinations.check(overwrite)).hasMessageContaining("before Tollgate has admitted");
+
+        assertThatThrownBy(() -> check("CREATE TABLE own.remote USING jdbc AS SELECT 1 AS id"))
+                .hasMessageContaining("before Tollgate has admitted");
+        check("CREATE TABLE IF NOT EXISTS own.t USING jdbc AS SELECT 1 AS id");
+        check("CREATE TABLE own.files USING parquet AS SELECT 1 AS id");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "copied, fresh, , copied/fresh",
+        "delta, LAKE/copied/path, , copied/path",
+        "own, fresh, LAKE/copied/given, copied/given",
+        "copied, t, ,",
+        "none, t, ,"
+    })
+    void aNewTableGoesToItsLocationOrItsPathOrItsDatabase(
+            String database, String name, @Nullable String location, @Nullable String wanted) {
+        var spec = new TableSpec(
+                Map$.MODULE$.empty(),
+                Option.apply("delta"),
+                Map$.MODULE$.empty(),
+                Option.apply(location).map(path -> path.replace("LAKE", lake.toString())),
+                Option.empty(),
+                Option.empty(),
+                Option.empty(),
+                false);
+        var state = spark.sessionState();
+        assertThat(new FileChanges(state.catalog())
+                        .created(
+                                (TableCatalog) state.catalogManager().v2SessionCatalog(),
+                                Identifier.of(new String[] {database}, name.replace("LAKE", lake.toString())),
+                                spec)
+                        .map(path -> path.toUri().getPath()))
+                .isEqualTo(wanted == null ? List.of() : List.of(lake + "/" + wanted));
+    }
+
     private static SparkPlan plan(String sql) throws Exception {
+        return plan(spark.sessionState().sqlParser().parsePlan(sql));
+    }
+
+    private static SparkPlan plan(LogicalPlan command) {
         return spark.sessionState()
-                .executePlan(spark.sessionState().sqlParser().parsePlan(sql), CommandExecutionMode.SKIP())
+                .executePlan(command, CommandExecutionMode.SKIP())
                 .executedPlan();
     }
 

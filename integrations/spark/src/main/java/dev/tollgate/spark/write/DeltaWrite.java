@@ -1,0 +1,44 @@
+package dev.tollgate.spark.write;
+
+import dev.tollgate.spark.run.DeltaCommits;
+import java.util.List;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.command.ExecutedCommandExec;
+import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.v2.AlterTableExec;
+import org.apache.spark.sql.execution.datasources.v2.AtomicCreateTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableAsSelectExec;
+import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableExec;
+import org.apache.spark.sql.execution.datasources.v2.CreateTableExec;
+import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
+
+/** Has {@link DeltaCommits} watch each command that could commit to a Delta table. Delta is not on every class path. */
+public final class DeltaWrite {
+    /** Those of Spark's own commands that Delta carries out. */
+    private static final List<Class<?>> DELEGATED = List.of(
+            AlterTableExec.class,
+            AtomicCreateTableAsSelectExec.class,
+            AtomicReplaceTableAsSelectExec.class,
+            AtomicReplaceTableExec.class,
+            CreateTableExec.class,
+            InsertIntoDataSourceCommand.class,
+            SaveIntoDataSourceCommand.class,
+            V1FallbackWriters.class);
+
+    private DeltaWrite() {}
+
+    public static SparkPlan guarded(SparkSession session, SparkPlan command) {
+        Object inner = command instanceof ExecutedCommandExec run ? run.cmd() : command;
+        return isDeltas(inner) || DELEGATED.stream().anyMatch(kind -> kind.isInstance(inner))
+                ? new GuardedExec(plan -> DeltaCommits.during(session, plan::executeCollect), command)
+                : command;
+    }
+
+    /** Whether a command, table or relation is of one of Delta's own classes. */
+    static boolean isDeltas(Object part) {
+        String name = part.getClass().getName();
+        return name.startsWith("org.apache.spark.sql.delta.") || name.startsWith("io.delta.");
+    }
+}
