@@ -8,7 +8,7 @@ Two nights at $3.50 became $208 a month, and so it advised a copy whose upkeep o
 
 **Cause.** It scaled by the time from the first arrival to the last. Only `what-if` and the report had T5's correction.
 
-**Fix.** All of them use `Excerpt.cycleS`: a trace of 23 hours or more is taken to repeat after its longest pause. The advice's `span_s` includes that pause.
+**Fix.** All of them use `Excerpt.cycleS`: a trace of 23 hours or more is taken to repeat after its longest pause. The advice's `span_s` includes that pause. NEW104 narrowed this rule.
 
 **Test.** `TrueFiguresTest.adviceTakesTwoNightsForTwoDays`, which failed before the fix.
 

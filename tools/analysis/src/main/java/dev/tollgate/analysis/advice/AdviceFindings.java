@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes up the chosen copies and their trials as {@link Advice}. */
 record AdviceFindings(
@@ -25,7 +26,9 @@ record AdviceFindings(
     /** Below this many refusals, chance moves their count by over a tenth. */
     private static final int ENOUGH_REFUSALS = 100;
 
-    Advice advice(List<Chosen> chosen, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
+    /** The spared copies are the catalog's, and stay beside the chosen ones. */
+    Advice advice(
+            List<Chosen> chosen, List<Copy> spared, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
         List<Copy> unsized = Copying.unsized(catalog);
         boolean afresh = unsized.size() == catalog.copies().size();
@@ -38,7 +41,7 @@ record AdviceFindings(
             return advice(List.of(), unsized, today, today, today, notes);
         }
         if (isWorse(fitted, today)) {
-            if (todaysCopiesFit()) {
+            if (fits(catalog, diskGb)) {
                 notes.add("No copies were found that do better than the catalog's, so those stay as they are.");
                 return advice(List.of(), catalog.copies(), today, today, today, notes);
             }
@@ -51,18 +54,19 @@ record AdviceFindings(
             notes.add(
                     "The predicted refusals rest on only " + refusals + " queries. A longer trace would firm them up.");
         }
-        return advice(chosen, unsized, today, fitted, predicted, notes);
+        return advice(
+                chosen, Stream.concat(unsized.stream(), spared.stream()).toList(), today, fitted, predicted, notes);
     }
 
     /** A copy that has no route seems to need no upkeep, so then a higher bill alone shows nothing. */
-    private boolean isWorse(CopiesTrial trial, CopiesTrial today) {
+    boolean isWorse(CopiesTrial trial, CopiesTrial today) {
         boolean upkeepIsKnown = catalog.copies().stream()
                 .noneMatch(copy -> copy.route().isEmpty() && Copying.gbPerDay(catalog, copy) > 0);
         return loss(trial) > loss(today) && (upkeepIsKnown || trial.refusedValue > today.refusedValue);
     }
 
-    private boolean todaysCopiesFit() {
-        return diskGbBySite(catalog).values().stream().allMatch(gb -> gb <= diskGb);
+    static boolean fits(Catalog tables, double diskGb) {
+        return diskGbBySite(tables).values().stream().allMatch(gb -> gb <= diskGb);
     }
 
     private static Map<String, Double> diskGbBySite(Catalog tables) {

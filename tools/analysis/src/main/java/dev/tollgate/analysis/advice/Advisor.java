@@ -2,16 +2,19 @@ package dev.tollgate.analysis.advice;
 
 import dev.tollgate.analysis.advice.Selection.Chosen;
 import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Copy;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayOptions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -88,16 +91,51 @@ public final class Advisor {
         }
 
         progress.accept("Checking on traffic that the copies were not chosen for");
-        List<Catalog> byOtherParts = new ArrayList<>();
+        List<List<Chosen>> byOtherParts = new ArrayList<>();
         for (int part = 0; part < PARTS; part++) {
-            byOtherParts.add(with(selectWithout(priced, part)));
+            byOtherParts.add(selectWithout(priced, part));
         }
-        List<CopiesTrial> checks = Stream.of(List.of(with(chosen)), byOtherParts)
+        AdviceFindings findings = new AdviceFindings(graph, catalog, trace, spanS, usdWeight, diskGb);
+        List<CopiesTrial> checks = check(chosen, byOtherParts, List.of());
+        List<Copy> spared = stillRead(with(chosen));
+        if (!spared.isEmpty()) {
+            List<CopiesTrial> withSpared = check(chosen, byOtherParts, spared);
+            if (findings.isWorse(checks.get(0), withSpared.get(0))) {
+                return findings.advice(chosen, spared, rounds.get(0), withSpared.get(0), withSpared.get(1));
+            }
+        }
+        return findings.advice(chosen, List.of(), rounds.get(0), checks.get(0), checks.get(1));
+    }
+
+    /** The fitted trial, and then the predicted one. */
+    private List<CopiesTrial> check(List<Chosen> chosen, List<List<Chosen>> byOtherParts, List<Copy> spared) {
+        return Stream.of(List.of(chosen), byOtherParts)
                 .parallel()
-                .map(this::trial)
+                .map(parts ->
+                        trial(parts.stream().map(part -> with(part, spared)).toList()))
                 .toList();
-        return new AdviceFindings(graph, catalog, trace, spanS, usdWeight, diskGb)
-                .advice(chosen, rounds.get(0), checks.get(0), checks.get(1));
+    }
+
+    /**
+     * The catalog's copies that were not chosen, of tables that today's queries read from such a copy, as far as they fit.
+     * A copy with no route for its feed is never chosen, however much it is worth.
+     */
+    private List<Copy> stillRead(Catalog advised) {
+        Map<String, List<Copy>> byTable = catalog.copies().stream()
+                .filter(copy -> Copying.daysAt(advised, copy.table(), copy.site()) == 0)
+                .collect(Collectors.groupingBy(
+                        copy -> Catalog.normal(copy.table()), LinkedHashMap::new, Collectors.toList()));
+        List<Copy> spared = new ArrayList<>();
+        for (List<Copy> copies : byTable.values()) {
+            List<Copy> all = Stream.of(advised.copies(), spared, copies)
+                    .flatMap(List::stream)
+                    .toList();
+            if (copies.stream().anyMatch(copy -> rounds.get(0).gbRead(copy.table(), copy.site()) > 0)
+                    && AdviceFindings.fits(catalog.withCopies(all), diskGb)) {
+                spared.addAll(copies);
+            }
+        }
+        return spared;
     }
 
     /** Each task meets the prices of one of the rounds, and the later ones more often. */
@@ -155,5 +193,11 @@ public final class Advisor {
     private Catalog with(List<Chosen> chosen) {
         return catalog.withCopies(Stream.concat(chosen.stream().map(Chosen::copy), Copying.unsized(catalog).stream())
                 .toList());
+    }
+
+    private Catalog with(List<Chosen> chosen, List<Copy> spared) {
+        Catalog advised = with(chosen);
+        Stream<Copy> more = spared.stream().filter(copy -> Copying.daysAt(advised, copy.table(), copy.site()) == 0);
+        return catalog.withCopies(Stream.concat(advised.copies().stream(), more).toList());
     }
 }

@@ -36,6 +36,7 @@ public final class Excerpt {
     private final boolean hasBudgets;
     private final double effortPerQuery;
     private final double effortPerS;
+    private final Arrivals arrivals = new Arrivals();
     private final TreeMap<Long, Slice> slices = new TreeMap<>();
     /** Slices of this rank or more are left out. */
     private double cutRank = 1;
@@ -44,7 +45,6 @@ public final class Excerpt {
     private long queries;
     private double firstS;
     private double lastS;
-    private double longestGapS;
     private double busyUntilS;
     private double lastKeptS;
 
@@ -61,7 +61,7 @@ public final class Excerpt {
     public void add(TraceLine line) {
         firstS = queries++ == 0 ? line.atS() : firstS;
         double busyS = queries == 1 ? 0 : Math.min(line.atS(), busyUntilS + LONGEST_LULL_S) - lastS;
-        longestGapS = queries == 1 ? 0 : Math.max(longestGapS, line.atS() - lastS);
+        arrivals.add(line.atS());
         lastS = line.atS();
         busyUntilS = Math.max(busyUntilS, line.atS() + line.runsS());
         long index = (long) ((line.atS() - firstS) / SLICE_S);
@@ -121,12 +121,7 @@ public final class Excerpt {
 
     /** As {@link #spanS}, with the pause that would come before the same traffic began again. */
     double cycleS() {
-        return effort > MOST_EFFORT ? spanS() : keptS(cycleS(lastS - firstS, longestGapS));
-    }
-
-    /** Seven nights' jobs span six days, and stand for seven. Less than a day shows no such cycle. */
-    public static double cycleS(double spanS, double longestGapS) {
-        return spanS < Advice.WHOLE_DAY_S ? spanS : spanS + longestGapS;
+        return effort > MOST_EFFORT ? spanS() : keptS(lastS - firstS + arrivals.missingPauseS());
     }
 
     private double keptS(double endS) {

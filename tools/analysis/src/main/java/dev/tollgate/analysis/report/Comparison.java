@@ -3,6 +3,7 @@ package dev.tollgate.analysis.report;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.advice.Advice;
+import dev.tollgate.analysis.advice.Arrivals;
 import dev.tollgate.analysis.advice.Excerpt;
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.model.Estate;
@@ -17,7 +18,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one trace in several scenarios, on all cores, and gathers what a report needs. */
@@ -109,18 +109,15 @@ public final class Comparison {
      * than a day, or one transfer or one pause is a large part of it.
      */
     public @Nullable Double tracesPerMonth(List<Recording.Run> runs) {
-        double longestGapS = IntStream.range(1, trace.size())
-                .mapToDouble(
-                        index -> trace.get(index).atS() - trace.get(index - 1).atS())
-                .max()
-                .orElse(0);
+        Arrivals arrivals = new Arrivals();
+        trace.forEach(line -> arrivals.add(line.atS()));
         double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
         if (periods.spanS() < Advice.WHOLE_DAY_S
-                || longestGapS > MOST_OF_ONE * periods.spanS()
+                || arrivals.longestPauseS() > MOST_OF_ONE * periods.spanS()
                 || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
             return null;
         }
-        return MONTH_S / Excerpt.cycleS(periods.spanS(), longestGapS);
+        return MONTH_S / (periods.spanS() + arrivals.missingPauseS());
     }
 
     public Periods periods() {

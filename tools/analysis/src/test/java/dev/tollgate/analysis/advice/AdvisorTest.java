@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,45 @@ class AdvisorTest {
             assertThat(advice.predicted().refusedPercent())
                     .isLessThanOrEqualTo(advice.today().refusedPercent());
         }
+    }
+
+    @Test
+    void keepsABusyCopyThatItCannotChooseThoughAnotherTableGainsMore() {
+        // The copy's feed takes over a quarter of a link.
+        Copy busy = new Copy("hot", "c", 7, List.of());
+        Catalog catalog = new Catalog(List.of(
+                        new Catalog.Table("hot", null, List.of("a"), 1, null, 365, 3000.0, null), table("cold", null)))
+                .withCopies(List.of(busy));
+        List<TraceLine> trace = reads(index -> index % 20 < 9 ? "hot" : "cold");
+
+        Advice advice = advise(TRIANGLE, catalog, trace, 30_000);
+        assertThat(advice.dropped()).isEmpty();
+        assertThat(advice.copies()).map(Advice.Entry::copy).contains(busy).hasSize(2);
+        assertThat(advice.predicted().refusedPercent()).isZero();
+
+        assertThat(advise(TRIANGLE, catalog, trace, 21_000).diskGb().values()).allMatch(gb -> gb <= 21_000);
+    }
+
+    @Test
+    void aPauseIsAddedOnlyToATraceThatLiesBetweenTwoSuchPauses() {
+        IntPredicate office = hour -> hour % 24 >= 9 && hour % 24 < 18;
+        IntPredicate weekdays = hour -> hour / 24 % 7 < 5 && office.test(hour);
+        assertThat(cycleH(0, 48, office)).isEqualTo(48);
+        assertThat(cycleH(14, 38, office)).isEqualTo(24);
+        assertThat(cycleH(10, 34, office)).isEqualTo(24);
+        assertThat(cycleH(0, 48, hour -> hour % 24 == 2)).isEqualTo(48);
+        assertThat(cycleH(0, 336, weekdays)).isEqualTo(336);
+        assertThat(cycleH(60, 228, weekdays)).isEqualTo(168);
+        assertThat(cycleH(0, 336, hour -> hour % 168 == 2)).isEqualTo(336);
+    }
+
+    private static long cycleH(int fromH, int toH, IntPredicate isBusy) {
+        Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
+        Query query = reads(index -> "hot").get(0).query();
+        IntStream.range(6 * fromH, 6 * toH)
+                .filter(tenMinutes -> isBusy.test(tenMinutes / 6))
+                .forEach(tenMinutes -> excerpt.add(new TraceLine(600 * tenMinutes, 1, query)));
+        return Math.round(excerpt.cycleS() / 3600);
     }
 
     @Test
