@@ -47,20 +47,37 @@ await() {
   done
 }
 
+# api ARGUMENT...: curl, as the operator.
+api() {
+  curl -fsS --max-time 20 --cacert "$TOLLGATE_CA" -H @<(echo "Authorization: Bearer $TOLLGATE_TOKEN") "$@"
+}
+
 # quotes NODE: fails unless a query gets from the node to its cell's leader and back, which shows that their releases agree.
 quotes() {
   jq --arg name "$1" '.nodes[] | select(.name == $name) | {duration_s: 1, inputs: [{sites: [.site], gb: 0, cores: 1}]}' \
-    kit/cluster.json |
-    curl -fsS --max-time 20 --cacert "$TOLLGATE_CA" -H @<(echo "Authorization: Bearer $TOLLGATE_TOKEN") \
-      --data-binary @- -o /dev/null "$(url_of "$1")/v1/quote"
+    kit/cluster.json | api --data-binary @- -o /dev/null "$(url_of "$1")/v1/quote"
+}
+
+# is_fenced CELL: by the first agent that answers.
+is_fenced() {
+  local url answer
+  for url in ${TOLLGATE_URL//,/ }; do
+    if answer=$(api "$url/v1/topology" 2>/dev/null); then
+      jq -e --arg cell "$1" '.fenced_cells | index($cell)' <<<"$answer" >/dev/null
+      return
+    fi
+  done
+  return 1
 }
 
 # roll CELL: restarts its nodes one at a time. All must be ready first, so that the cell keeps its majority.
+# Of a fenced cell it restarts only the agents, whose sites another cell may have taken over.
 roll() {
   local node replicas
   mapfile -t replicas < <(nodes replica "$1")
   [ ${#replicas[@]} -gt 0 ] || { echo "kit/cluster.json has no cell $1." >&2; return 2; }
-  for node in $(nodes agent "$1") $(nodes replica "$1" | tac); do
+  if is_fenced "$1"; then replicas=(); fi
+  for node in $(nodes agent "$1") $(printf '%s\n' "${replicas[@]}" | tac); do
     if await "${replicas[@]}" && on "$node" systemctl restart "tollgate@$node" && await "$node" && quotes "$node"; then
       echo "$node has restarted."
     else

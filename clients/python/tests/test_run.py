@@ -131,7 +131,13 @@ def test_the_command_is_started_as_it_would_be_without_run(run: Run) -> None:
 
 @pytest.mark.parametrize(
     "variable",
-    [{"BASH_ENV": "./profile"}, {"SHELLOPTS": "onecmd"}, {"SHELLOPTS": "noexec"}, {"BASH_FUNC_exec%%": "() { :; }"}],
+    [
+        {"BASH_ENV": "./profile"},
+        {"SHELLOPTS": "onecmd"},
+        {"SHELLOPTS": "noexec"},
+        {"BASH_FUNC_exec%%": "() { :; }"},
+        {"FUNCNEST": "1"},
+    ],
 )
 def test_what_bash_reads_at_its_start_does_not_reach_the_command(run: Run, variable: dict[str, str]) -> None:
     (run.folder / "profile").write_text("echo from the profile; cd /; umask 777")
@@ -144,8 +150,12 @@ def test_what_bash_reads_at_its_start_does_not_reach_the_command(run: Run, varia
     assert run.output(*command, env=env) == subprocess.check_output(command, env=env, cwd=run.folder)
 
 
-def test_javas_own_log_stays_out_of_the_commands_output(run: Run) -> None:
-    assert run.output("echo", "ran", env={**os.environ, "JAVA_TOOL_OPTIONS": "-verbose:gc"}) == b"ran\n"
+@pytest.mark.parametrize(
+    "variable",
+    [{"JAVA_TOOL_OPTIONS": "-verbose:gc"}, {"_JAVA_OPTIONS": "-verbose:gc -XX:+PrintCommandLineFlags"}],
+)
+def test_javas_own_log_stays_out_of_the_commands_output(run: Run, variable: dict[str, str]) -> None:
+    assert run.output("echo", "ran", env={**os.environ, **variable}) == b"ran\n"
 
 
 @pytest.mark.parametrize(("command", "status"), [("./absent", 127), ("./query.json", 126), ("./script", 127)])

@@ -2,6 +2,7 @@
 # Runs the command of `run`, and writes down how it ended. JobShell has a shell read this, with the job's folder as $1.
 # The caller may have exported any name, so those here have a prefix.
 _tollgate_folder=$1 _tollgate_ending=-
+unset FUNCNEST
 
 _tollgate_free_descriptor() {
   local _tollgate_number=10
