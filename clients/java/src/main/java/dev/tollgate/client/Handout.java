@@ -57,9 +57,12 @@ final class Handout extends CompletableFuture<Reservation> {
         completeExceptionally(fault);
     }
 
-    /** Runs the action if the caller cancels or completes this future before it has an answer. */
-    void ifCalledOff(Runnable action) {
-        var unused = settled.thenRun(() -> {
+    /**
+     * Runs the action if the caller cancels or completes this future before it has an answer. Any thread that waits for
+     * this future may be the one to run it. The result completes once it has run, or is not needed.
+     */
+    CompletableFuture<?> ifCalledOff(Runnable action) {
+        return settled.thenRun(() -> {
             if (!given) {
                 action.run();
             }

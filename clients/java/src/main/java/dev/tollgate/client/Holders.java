@@ -136,7 +136,7 @@ final class Holders {
             undecided.add(handout);
             dispatcher.start(first);
             var unused = decided.whenComplete((reservation, fault) -> handOver(handout, reservation, fault));
-            handout.ifCalledOff(() -> callOff(handout, first));
+            var alsoUnused = beforeClosing(handout.ifCalledOff(() -> callOff(handout, first)));
         });
         return handout;
     }
@@ -151,7 +151,6 @@ final class Holders {
         }
     }
 
-    /** It runs on the caller's thread, so that a close which follows waits for the withdrawal. */
     private void callOff(Handout handout, Call first) {
         loop.execute(() -> {
             first.answer.cancel(false);

@@ -81,6 +81,32 @@ class HolderTest extends ClientRig {
         assertThat(first.endings()).containsExactly("cancel q");
     }
 
+    /** A thread that wakes from {@code get} helps to run the future's dependents, so any thread may be the slow one. */
+    @Test
+    void closingTheClientWaitsForAWithdrawalThatAnotherThreadIsAboutToBegin() {
+        TollgateClient client = client();
+        first.script = (op, id) -> waiting();
+        CompletableFuture<Reservation> undecided = client.reserve(query("q"));
+        loop.pass(1000);
+        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        loop.beforeNextTask = () -> {
+            stalled.complete(true);
+            goOn.join();
+        };
+        CompletableFuture<?> other =
+                CompletableFuture.runAsync(() -> undecided.cancel(false), task -> new Thread(task).start());
+        stalled.join();
+        loop.after(1_000_000, () -> {
+            goOn.complete(true);
+            other.join();
+        });
+        client.close();
+        goOn.complete(true);
+        other.join();
+        assertThat(first.endings()).containsExactly("cancel q");
+    }
+
     @Test
     void closingTheClientWaitsForACompletionButNotForAClusterThatIsDown() {
         TollgateClient client = client();

@@ -17,6 +17,9 @@ final class VirtualLoop implements Loop {
     private long added;
     private boolean running;
 
+    /** Runs once, on the next thread that hands over a task. */
+    volatile Runnable beforeNextTask = () -> {};
+
     void pass(long millis) {
         CompletableFuture<Boolean> passed = new CompletableFuture<>();
         after(millis * 1000, () -> passed.complete(true));
@@ -35,6 +38,9 @@ final class VirtualLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
+        Runnable before = beforeNextTask;
+        beforeNextTask = () -> {};
+        before.run();
         after(0, task);
     }
 
