@@ -136,7 +136,7 @@ final class Holders {
             undecided.add(handout);
             dispatcher.start(first);
             var unused = decided.whenComplete((reservation, fault) -> handOver(handout, reservation, fault));
-            var alsoUnused = beforeClosing(handout.ifCalledOff(() -> callOff(handout, first)));
+            var unusedToo = beforeClosing(handout.ifCalledOff(() -> callOff(handout, first)));
         });
         return handout;
     }
