@@ -1,5 +1,8 @@
 package dev.tollgate.spark.rows;
 
+import dev.tollgate.spark.plan.Scala;
+import java.util.List;
+import org.apache.spark.Dependency;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -14,7 +17,7 @@ import scala.collection.AbstractIterator;
 import scala.collection.Iterator;
 
 /**
- * Gives each partition a context of its own, though one task computes several. Code then sees the partition's number as
+ * Gives each partition a context and closures of its own, though one task computes several. Code then sees the partition's number as
  * in plain Spark, and what it holds is freed when the partition ends.
  */
 public final class OwnContextRdd<T> extends RDD<T> {
@@ -107,18 +110,25 @@ public final class OwnContextRdd<T> extends RDD<T> {
         }
     }
 
-    private final RDD<T> rows;
+    private final FreshParent<T> rows;
     private final int count;
 
     public OwnContextRdd(RDD<T> rows) {
-        super(rows, rows.elementClassTag());
+        this(new FreshParent<>(rows));
+    }
+
+    private OwnContextRdd(FreshParent<T> rows) {
+        super(
+                rows.rdd().context(),
+                Scala.<Dependency<?>>seq(List.of(rows)),
+                rows.rdd().elementClassTag());
         this.rows = rows;
-        count = rows.getNumPartitions();
+        count = rows.rdd().getNumPartitions();
     }
 
     @Override
     public Partition[] getPartitions() {
-        return rows.partitions();
+        return rows.rdd().partitions();
     }
 
     @Override
@@ -128,7 +138,7 @@ public final class OwnContextRdd<T> extends RDD<T> {
         task.addTaskCompletionListener((TaskCompletionListener) done -> own.markTaskCompleted(Option.empty()));
         own.enter();
         try {
-            return new Rows<>(own, rows.iterator(partition, own));
+            return new Rows<>(own, rows.copy().iterator(partition, own));
         } finally {
             own.leave();
         }
