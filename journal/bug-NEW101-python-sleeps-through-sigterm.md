@@ -19,6 +19,9 @@ SIGURG, which has a handler that does nothing. That interrupts the call, and the
 it races with the handler's return to the default action, and a child that is stopped just after a fork writes to its parent's descriptor.
 A wake-up descriptor that is already set is left to its event loop, and a program's own use of SIGURG is left alone.
 
+**The fix's own bugs.** A tester found that under gevent the watcher became a greenlet, and hung the process. It is now started only if threads are real.
+It also took a SIGTERM that the program had blocked, so it now starts with all signals blocked. `test_the_signals_watcher_takes_neither_the_main_thread_nor_a_blocked_signal` shows both.
+
 **Cost.** One thread and one pipe in each process. Trio warns when it finds another library's wake-up descriptor (read, not run).
 As with Ctrl-C, a handler still waits for a C function that does not return when it is interrupted. The work and its lease both go on until then.
 

@@ -8,6 +8,7 @@ Status: fixed
 
 **Fix.** `Arrivals` adds the pause only if the trace begins and ends where that pause would recur, a day or a week apart.
 Rounding up to whole days was rejected on paper: two single nightly jobs, 23.9 hours apart, would stand for one day.
+My first version looked only at the longest pause. A tester broke it with a job that runs twice a day, where it is chance which pause is the longest. Now any pause of ten minutes or more may fit.
 A rhythm that is neither daily nor weekly gets no pause, as in the last release.
 
 **Test.** `AdvisorTest.aPauseIsAddedOnlyToATraceThatLiesBetweenTwoSuchPauses`, which gave 39 for 24 before the fix. The tester's script holds.

@@ -223,3 +223,27 @@ async def main():
 asyncio.run(main())
 """
     subprocess.run([sys.executable, "-c", program, node.url], timeout=LONGEST_WAIT_S, check=True)
+
+
+BLOCKER = """
+tollgate.Client(sys.argv[1])
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+while not _thread._count():
+    os.sched_yield()
+for thread in os.listdir("/proc/self/task"):
+    blocked = open(f"/proc/self/task/{thread}/status").read().split("SigBlk:")[1].split()[0]
+    assert int(blocked, 16) >> (signal.SIGTERM - 1) & 1
+"""
+
+
+@pytest.mark.parametrize(
+    "program",
+    [
+        # As under gevent, a new thread runs on the main one.
+        "_thread.start_new_thread = lambda work, arguments: work(*arguments); tollgate.Client(sys.argv[1])",
+        BLOCKER,
+    ],
+)
+def test_the_signals_watcher_takes_neither_the_main_thread_nor_a_blocked_signal(node: Node, program: str) -> None:
+    command = [sys.executable, "-c", "import _thread, os, signal, sys, tollgate\n" + program, node.url]
+    subprocess.run(command, timeout=LONGEST_WAIT_S, check=True)

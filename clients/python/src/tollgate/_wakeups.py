@@ -5,6 +5,7 @@ just before the main thread blocks, or that goes to another thread, interrupts n
 """
 
 import _thread
+import inspect
 import os
 import signal
 import time
@@ -19,6 +20,9 @@ def watch(number: int, is_awaited: Callable[[], bool]) -> None:
     """Call it on the main thread. An event loop that has the wake-up descriptor wakes that thread itself."""
     if _pipe or os.name != "posix" or signal.getsignal(signal.SIGURG) != signal.SIG_DFL:
         return
+    # Under gevent or eventlet a new thread runs on this one, and would block it.
+    if not inspect.isbuiltin(_thread.start_new_thread):
+        return
     _pipe.extend(os.pipe())
     os.set_blocking(_pipe[1], False)
     other = signal.set_wakeup_fd(_pipe[1], warn_on_full_buffer=False)
@@ -26,8 +30,13 @@ def watch(number: int, is_awaited: Callable[[], bool]) -> None:
         signal.set_wakeup_fd(other)
         return
     signal.signal(signal.SIGURG, _on_nudge)
-    # It never ends, so a program that joins all of `threading.enumerate()` must not see it.
-    _thread.start_new_thread(_nudge, (_pipe[0], _thread.get_ident(), number, is_awaited))
+    # It inherits this mask, and so takes no signal that the program blocks later.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    try:
+        # It never ends, so a program that joins all of `threading.enumerate()` must not see it.
+        _thread.start_new_thread(_nudge, (_pipe[0], _thread.get_ident(), number, is_awaited))
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def forget() -> None:

@@ -9,12 +9,10 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayOptions;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -97,45 +95,20 @@ public final class Advisor {
         }
         AdviceFindings findings = new AdviceFindings(graph, catalog, trace, spanS, usdWeight, diskGb);
         List<CopiesTrial> checks = check(chosen, byOtherParts, List.of());
-        List<Copy> spared = stillRead(with(chosen));
-        if (!spared.isEmpty()) {
-            List<CopiesTrial> withSpared = check(chosen, byOtherParts, spared);
-            if (findings.isWorse(checks.get(0), withSpared.get(0))) {
-                return findings.advice(chosen, spared, rounds.get(0), withSpared.get(0), withSpared.get(1));
-            }
-        }
-        return findings.advice(chosen, List.of(), rounds.get(0), checks.get(0), checks.get(1));
+        Catalog advised = with(chosen);
+        List<Copy> spared = new SparedCopies(catalog, advised, diskGb)
+                .choose(rounds.get(0), more -> findings.isWorse(checks.get(0), trial(List.of(with(advised, more)))));
+        List<CopiesTrial> last = spared.isEmpty() ? checks : check(chosen, byOtherParts, spared);
+        return findings.advice(chosen, spared, rounds.get(0), last.get(0), last.get(1));
     }
 
     /** The fitted trial, and then the predicted one. */
     private List<CopiesTrial> check(List<Chosen> chosen, List<List<Chosen>> byOtherParts, List<Copy> spared) {
         return Stream.of(List.of(chosen), byOtherParts)
                 .parallel()
-                .map(parts ->
-                        trial(parts.stream().map(part -> with(part, spared)).toList()))
+                .map(parts -> trial(
+                        parts.stream().map(part -> with(with(part), spared)).toList()))
                 .toList();
-    }
-
-    /**
-     * The catalog's copies that were not chosen, of tables that today's queries read from such a copy, as far as they fit.
-     * A copy with no route for its feed is never chosen, however much it is worth.
-     */
-    private List<Copy> stillRead(Catalog advised) {
-        Map<String, List<Copy>> byTable = catalog.copies().stream()
-                .filter(copy -> Copying.daysAt(advised, copy.table(), copy.site()) == 0)
-                .collect(Collectors.groupingBy(
-                        copy -> Catalog.normal(copy.table()), LinkedHashMap::new, Collectors.toList()));
-        List<Copy> spared = new ArrayList<>();
-        for (List<Copy> copies : byTable.values()) {
-            List<Copy> all = Stream.of(advised.copies(), spared, copies)
-                    .flatMap(List::stream)
-                    .toList();
-            if (copies.stream().anyMatch(copy -> rounds.get(0).gbRead(copy.table(), copy.site()) > 0)
-                    && AdviceFindings.fits(catalog.withCopies(all), diskGb)) {
-                spared.addAll(copies);
-            }
-        }
-        return spared;
     }
 
     /** Each task meets the prices of one of the rounds, and the later ones more often. */
@@ -195,8 +168,7 @@ public final class Advisor {
                 .toList());
     }
 
-    private Catalog with(List<Chosen> chosen, List<Copy> spared) {
-        Catalog advised = with(chosen);
+    private Catalog with(Catalog advised, List<Copy> spared) {
         Stream<Copy> more = spared.stream().filter(copy -> Copying.daysAt(advised, copy.table(), copy.site()) == 0);
         return catalog.withCopies(Stream.concat(advised.copies().stream(), more).toList());
     }

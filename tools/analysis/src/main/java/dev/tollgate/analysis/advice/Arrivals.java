@@ -1,5 +1,8 @@
 package dev.tollgate.analysis.advice;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /** The rhythm of a trace's arrivals, which tells for how long the trace stands. */
 public final class Arrivals {
     private static final double DAY_S = 86_400;
@@ -9,18 +12,29 @@ public final class Arrivals {
 
     private static final double DRIFT_S = DAY_S / 4;
 
+    /** A shorter pause is under a hundredth of a day. */
+    private static final double LEAST_PAUSE_S = 600;
+
+    private record Pause(double fromS, double toS) {
+        double seconds() {
+            return toS - fromS;
+        }
+    }
+
+    private final List<Pause> pauses = new ArrayList<>();
     private double firstS = Double.NaN;
     private double lastS;
-    private double pauseFromS;
     private double longestPauseS;
 
     /** They come in order of time. */
     public void add(double atS) {
         if (Double.isNaN(firstS)) {
             firstS = atS;
-        } else if (atS - lastS > longestPauseS) {
-            pauseFromS = lastS;
-            longestPauseS = atS - lastS;
+        } else {
+            longestPauseS = Math.max(longestPauseS, atS - lastS);
+            if (atS - lastS >= LEAST_PAUSE_S) {
+                pauses.add(new Pause(lastS, atS));
+            }
         }
         lastS = atS;
     }
@@ -37,9 +51,17 @@ public final class Arrivals {
         if (lastS - firstS < Advice.WHOLE_DAY_S) {
             return 0;
         }
-        double periodS = longestPauseS > LONGEST_NIGHT_S ? 7 * DAY_S : DAY_S;
-        double offS = Math.abs(Math.IEEEremainder(pauseFromS + longestPauseS - firstS, periodS))
-                + Math.abs(Math.IEEEremainder(lastS - pauseFromS, periodS));
-        return offS <= Math.min(DRIFT_S, longestPauseS / 4) ? longestPauseS : 0;
+        return pauses.stream()
+                .filter(pause -> offS(pause) <= Math.min(DRIFT_S, pause.seconds() / 4))
+                .mapToDouble(Pause::seconds)
+                .max()
+                .orElse(0);
+    }
+
+    /** How far the trace's ends are from where this pause would recur. */
+    private double offS(Pause pause) {
+        double periodS = pause.seconds() > LONGEST_NIGHT_S ? 7 * DAY_S : DAY_S;
+        return Math.abs(Math.IEEEremainder(pause.toS - firstS, periodS))
+                + Math.abs(Math.IEEEremainder(lastS - pause.fromS, periodS));
     }
 }

@@ -121,6 +121,21 @@ class AdvisorTest {
     }
 
     @Test
+    void eachCopyThatWasNotChosenStaysOrGoesOnItsOwnWorth() {
+        Copy busy = new Copy("hot", "c", 7, List.of());
+        Copy large = new Copy("hot", "b", 365, List.of());
+        Copy dear = new Copy("rare", "c", 7, List.of("a", "c"));
+        Catalog catalog = new Catalog(List.of(
+                        new Catalog.Table("hot", null, List.of("a"), 1, null, 365, 3000.0, null),
+                        new Catalog.Table("rare", null, List.of("a"), 1, null, 365, 3000.0, null),
+                        table("cold", null)))
+                .withCopies(List.of(busy, large, dear));
+        List<TraceLine> trace = reads(index -> index == 50 ? "rare" : index % 20 < 9 ? "hot" : "cold");
+
+        assertThat(advise(TRIANGLE, catalog, trace, 50_000).dropped()).containsExactly(large, dear);
+    }
+
+    @Test
     void aPauseIsAddedOnlyToATraceThatLiesBetweenTwoSuchPauses() {
         IntPredicate office = hour -> hour % 24 >= 9 && hour % 24 < 18;
         IntPredicate weekdays = hour -> hour / 24 % 7 < 5 && office.test(hour);
@@ -128,6 +143,8 @@ class AdvisorTest {
         assertThat(cycleH(14, 38, office)).isEqualTo(24);
         assertThat(cycleH(10, 34, office)).isEqualTo(24);
         assertThat(cycleH(0, 48, hour -> hour % 24 == 2)).isEqualTo(48);
+        assertThat(cycleH(0, 48, hour -> hour % 12 == 0)).isEqualTo(48);
+        assertThat(cycleH(0, 48, hour -> hour % 8 == 0)).isEqualTo(48);
         assertThat(cycleH(0, 336, weekdays)).isEqualTo(336);
         assertThat(cycleH(60, 228, weekdays)).isEqualTo(168);
         assertThat(cycleH(0, 336, hour -> hour % 168 == 2)).isEqualTo(336);

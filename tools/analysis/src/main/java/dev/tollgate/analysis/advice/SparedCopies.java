@@ -1,0 +1,64 @@
+package dev.tollgate.analysis.advice;
+
+import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Copy;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The catalog's copies that stay though they were not chosen. One with no route for its feed never is, however busy. */
+record SparedCopies(Catalog catalog, Catalog advised, double diskGb) {
+    /** Each takes a replay. The least read copies share the last. */
+    private static final int MOST_TRIALS = 16;
+
+    /** Those that today's queries read, that fit, and with which the advice does better. */
+    List<Copy> choose(CopiesTrial today, Predicate<List<Copy>> helps) {
+        Comparator<Copy> byUse = Comparator.comparingDouble(copy -> -today.gbRead(copy.table(), copy.site()));
+        List<Copy> read = catalog.copies().stream()
+                .filter(copy -> isDropped(copy) && today.gbRead(copy.table(), copy.site()) > 0)
+                .filter(copy -> fit(List.of(copy)))
+                .sorted(byUse)
+                .toList();
+        List<Copy> helpful = IntStream.range(0, Math.min(MOST_TRIALS, read.size()))
+                .parallel()
+                .mapToObj(index -> read.subList(index, index == MOST_TRIALS - 1 ? read.size() : index + 1))
+                .filter(some -> helps.test(withSources(some)))
+                .flatMap(List::stream)
+                .toList();
+        List<Copy> spared = List.of();
+        for (Copy copy : helpful) {
+            List<Copy> more = Stream.concat(spared.stream(), Stream.of(copy)).toList();
+            spared = fit(more) ? more : spared;
+        }
+        return withSources(spared);
+    }
+
+    private boolean isDropped(Copy copy) {
+        return Copying.daysAt(advised, copy.table(), copy.site()) == 0;
+    }
+
+    private boolean fit(List<Copy> more) {
+        List<Copy> all = Stream.concat(advised.copies().stream(), withSources(more).stream())
+                .toList();
+        return AdviceFindings.fits(catalog.withCopies(all), diskGb);
+    }
+
+    /** With the dropped copies that feed them, in the catalog's order. */
+    private List<Copy> withSources(List<Copy> copies) {
+        Set<Copy> all = new LinkedHashSet<>();
+        copies.forEach(copy -> addWithSource(copy, all));
+        return catalog.copies().stream().filter(all::contains).toList();
+    }
+
+    private void addWithSource(Copy copy, Set<Copy> all) {
+        if (isDropped(copy) && all.add(copy) && !copy.route().isEmpty()) {
+            catalog.copiesOf(copy.table()).stream()
+                    .filter(source -> source.site().equals(copy.route().get(0)))
+                    .forEach(source -> addWithSource(source, all));
+        }
+    }
+}
