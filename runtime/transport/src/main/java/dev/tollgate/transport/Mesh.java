@@ -195,6 +195,9 @@ public final class Mesh<T> {
         private final BooleanSupplier welcome;
         private long retryAtMs = Long.MIN_VALUE;
 
+        /** It then stays for whoever holds it, such as a running job, until it is idle or no longer trusted. */
+        private boolean isReplaced;
+
         Keeper(
                 Tls files,
                 Line line,
@@ -211,13 +214,14 @@ public final class Mesh<T> {
         }
 
         void check() {
-            if (files.isRevoked(server)) {
+            if (files.isRevoked(server) || (isReplaced && !welcome.getAsBoolean())) {
                 connection.close(UNWELCOME);
             }
             if (connection.closed()) {
                 return;
             }
-            if (!welcome.getAsBoolean() || (!by.showsCertificateOf(files) && Monotonic.millis() >= retryAtMs)) {
+            boolean isRenewed = !by.showsCertificateOf(files) && Monotonic.millis() >= retryAtMs;
+            if (!isReplaced && (isRenewed || !welcome.getAsBoolean())) {
                 await(dial(line, Vertx.currentContext()));
             } else {
                 after(CHECK_CERTIFICATES_MS, this::check);
@@ -230,7 +234,8 @@ public final class Mesh<T> {
                 if (!dialled.replace(line, connection, successor)) {
                     successor.close("another was dialled meanwhile");
                 }
-                after(DRAIN_MS, () -> connection.close("one with the new certificates has taken its place"));
+                isReplaced = true;
+                after(DRAIN_MS, this::check);
             } else if (!successor.closed()) {
                 after(CHECK_SUCCESSOR_MS, () -> await(successor));
             } else if (welcome.getAsBoolean()) {

@@ -76,14 +76,25 @@ class RemovedAuthorityTest {
             Connection<String> second = successor(mesh, address, first);
 
             // The second connection began with the server's old certificate.
-            X509Certificate before = server.keyManager().getCertificateChain(aliasOf(server))[0];
-            issue("server", next);
-            while (server.keyManager().getCertificateChain(aliasOf(server))[0].equals(before)) {
-                Thread.sleep(20);
+            // Each renewal waits for a check of the files, so together they outlast a drain.
+            for (int renewal = 0; renewal < 8; renewal++) {
+                awaitRenewal(server, "server", next);
             }
+            assertThat(first.closed()).as("a running job may hold it").isFalse();
             Files.writeString(folder.resolve("server.trusted"), next.identity().certificate());
             Files.writeString(folder.resolve("caller.trusted"), next.identity().certificate());
             successor(mesh, address, second);
+            while (!first.closed() || !second.closed()) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    private void awaitRenewal(Tls tls, String name, Authority issuer) throws Exception {
+        X509Certificate before = tls.keyManager().getCertificateChain(aliasOf(tls))[0];
+        issue(name, issuer);
+        while (tls.keyManager().getCertificateChain(aliasOf(tls))[0].equals(before)) {
+            Thread.sleep(20);
         }
     }
 
@@ -99,11 +110,7 @@ class RemovedAuthorityTest {
             assertThat(now.closed() && now.equals(mesh.to(address))).isFalse();
             Thread.sleep(5);
         }
-        echo(now);
-        while (!old.closed()) {
-            Thread.sleep(20);
-        }
-        return now;
+        return echo(now);
     }
 
     /** Each of a mesh's connections to one address may resume the session of the one before. */

@@ -26,15 +26,20 @@ final class SlowDisks {
             stage.endure(stage.saboteur.cutLinks(stage.links(stage.leader(cell).site(), true)), 4);
             leaveOneWitness(stage, stage.leaderFirst(cell));
         }
-        // A replica that no longer stores anything shows only once the cell needs it.
+        needEach(stage, cell, replicas);
+        // These restart replicas, which would hide one that had stopped storing from the check above.
+        for (int round = 0; round < LOSSES; round++) {
+            loseWhatIsUnsynced(stage, cell, replicas);
+        }
+        needEach(stage, cell, replicas);
+    }
+
+    /** A replica that no longer stores anything shows only once the cell needs it. */
+    private static void needEach(Stage stage, Cell cell, List<Node> replicas) throws IOException, InterruptedException {
         for (Node replica : replicas) {
             Fault down = stage.saboteur.kill(List.of(replica));
             stage.verdict.require(decides(stage, cell), cell.name() + " decides without " + replica.name());
             stage.endure(down, 0);
-        }
-        // These restart replicas, which would hide one that had stopped storing from the check above.
-        for (int round = 0; round < LOSSES; round++) {
-            loseWhatIsUnsynced(stage, cell, replicas);
         }
     }
 
