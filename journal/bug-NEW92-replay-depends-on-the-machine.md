@@ -8,7 +8,7 @@ One trace had 10.458% or 10.520% refused, with `-XX:-UseLibmIntrinsic` standing 
 
 **Cause.** Java lets the last digit of `Math.exp`, `pow` and `log` vary, and one digit of a price soon changes a decision.
 
-**Fix.** Prices, placement, workloads, advice and the bound use `StrictMath`. The cost in speed was not measured. The docs' tables of replays were not computed again, and may be off by as much as the figures above differ.
+**Fix.** Prices, placement, workloads, advice and the bound use `StrictMath`. The cost in speed was not measured. The columns for Tollgate in docs/prices.md were computed again. Those for `cheapest` and the bound, and the other pages' figures, were not.
 
 **Test.** `PureCoreTest.replaysUseStrictMathWhereMathMayVary`, which failed before the fix. No second kind of machine was tried.
 

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A copy goes on from where it was cut, and takes each piece once. */
 class ResumeTest {
+    private static boolean isWarm;
     private static final int PIECES_PER_TABLE = 8;
 
     private final AtomicInteger piecesRead = new AtomicInteger();
@@ -118,15 +119,17 @@ class ResumeTest {
         assertThat(refill.progress()).contains("other's copy of 1.sst is damaged");
     }
 
-    /** The first to get an answer to its listing, which a JVM that has yet to load gRPC may not give in time. */
+    /** Only this class's very first listing may time out, since the JVM has yet to load gRPC. */
     private Checkpoint attempt(Refill refill, long index) throws IOException, InterruptedException {
         int read = piecesRead.get();
         for (int left = 10; ; left--) {
             Checkpoint copy = refill.attempt(index, null);
-            if (copy != null
+            if (isWarm
+                    || copy != null
                     || piecesRead.get() > read
                     || !refill.progress().contains("DEADLINE_EXCEEDED")
                     || left == 0) {
+                isWarm = true;
                 return copy;
             }
         }
