@@ -59,6 +59,15 @@ final class Probes {
         String message() {
             return error.path("message").asText();
         }
+
+        boolean isUsersError() {
+            return error.path("errorType").asText().equals("USER_ERROR");
+        }
+
+        /** A filter or mask whose own table is absent is called invalid. */
+        boolean isOfNoTable() {
+            return ABSENT.contains(errorName()) && !message().contains("Invalid ");
+        }
     }
 
     private final CoordinatorHttp http;
@@ -91,7 +100,14 @@ final class Probes {
     }
 
     Future<Behind> readFor(Statement statement, String name) {
-        return eachReading(name, quoted -> readAllColumnsFor(statement, quoted));
+        return Future.succeededFuture(statement.sql()).compose(sql -> {
+            List<Future<Behind>> reads = new ArrayList<>();
+            for (String clause : new Versions(sql).clausesOf(name)) {
+                reads.add(eachReading(name, quoted -> readVersionFor(statement, quoted, clause)));
+            }
+            reads.add(eachReading(name, quoted -> readAllColumnsFor(statement, quoted)));
+            return together(reads);
+        });
     }
 
     /** The gateway joins a name's parts with dots, which the parts may hold too. So each reading is tried. */
@@ -111,6 +127,10 @@ final class Probes {
                         .collect(Collectors.joining("."))));
             }
         }
+        return together(readings);
+    }
+
+    private static Future<Behind> together(List<Future<Behind>> readings) {
         return Future.all(readings)
                 .map(all -> new Behind(union(readings, Behind::tables), union(readings, Behind::viewTexts)));
     }
@@ -153,7 +173,7 @@ final class Probes {
                 return readNoRows(quoted, true);
             }
             return kind.error.isMissingNode()
-                            || kind.error.path("errorType").asText().equals("USER_ERROR")
+                            || kind.isUsersError()
                             || kind.errorName().contains("VIEW")
                     ? Future.succeededFuture(Behind.NOTHING)
                     : Future.failedFuture(new RoutingRefusal(kind.message()));
@@ -193,14 +213,26 @@ final class Probes {
     /** The record gives a mask's text only if its column is selected. */
     private Future<Behind> readAllColumnsFor(Statement statement, String quoted) {
         return runFor(statement, "SELECT * FROM " + quoted + " LIMIT 0").compose(read -> {
-            // A filter or mask whose own table is absent is called invalid.
-            if (ABSENT.contains(read.errorName()) && !read.message().contains("Invalid ")) {
+            if (read.isOfNoTable()) {
                 return Future.succeededFuture(Behind.NOTHING);
             }
-            return read.error.path("errorType").asText().equals("USER_ERROR")
+            return read.isUsersError()
                     ? readMentionedColumnsFor(statement, quoted)
                     : referencedFor(statement, quoted, read);
         });
+    }
+
+    /** Nothing lists an older version's columns, so the user must be able to select them all. */
+    private Future<Behind> readVersionFor(Statement statement, String quoted, String clause) {
+        return runFor(statement, "SELECT * FROM " + quoted + " " + clause + " LIMIT 0")
+                .compose(read -> {
+                    if (read.isOfNoTable()) {
+                        return Future.succeededFuture(Behind.NOTHING);
+                    }
+                    return read.isUsersError()
+                            ? Future.failedFuture(untold(statement, quoted + " " + clause, read))
+                            : referencedFor(statement, quoted, read);
+                });
     }
 
     /** A user may be denied some columns, and Trino may list those too. */

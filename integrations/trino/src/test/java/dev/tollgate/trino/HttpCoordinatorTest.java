@@ -104,6 +104,33 @@ class HttpCoordinatorTest {
         assertThat(posted).containsExactly("ann ann system=ROLE{hr} " + ALL_COLUMNS);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {
+                "t for Version as of 12 x, FOR Version AS OF 12",
+                "s.\"T\" /* c */ FOR VERSION AS OF 'Tag' JOIN u FOR VERSION AS OF 1, FOR VERSION AS OF 'Tag'",
+                "(c.s.t FOR TIMESTAMP AS OF TIMESTAMP '2026-01-01'), FOR TIMESTAMP AS OF TIMESTAMP '2026-01-01'"
+            })
+    void theMasksOfAnOlderVersionAreAskedForToo(String from, String clause) throws IOException {
+        recording("ann", FILTERED, Map.of())
+                .readFor(ANNS.withSql("SELECT * FROM " + from), "c.s.t")
+                .join();
+        assertThat(posted)
+                .map(post -> post.replaceFirst(".*\"t\" ", ""))
+                .containsExactlyInAnyOrder("LIMIT 0", clause + " LIMIT 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '`',
+            value = {"?", "1 + 1", "'a' || 'b'", "'a''b'", "now()", "current_date", "TIMESTAMP '1' AT TIME ZONE 'UTC'"})
+    void aVersionThatIsNoLiteralIsRefused(String version) throws IOException {
+        Coordinator coordinator = recording("ann", FILTERED, Map.of());
+        Statement statement = ANNS.withSql("SELECT * FROM t FOR VERSION AS OF " + version);
+        assertThatThrownBy(() -> coordinator.readFor(statement, "c.s.t").join()).hasMessageContaining("literal");
+    }
+
     @Test
     void aUserWhoIsDeniedSomeColumnsIsTriedWithThoseOfTheStatement() throws IOException {
         Coordinator coordinator = recording(
