@@ -8,6 +8,7 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Run;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
@@ -203,7 +204,11 @@ final class RunningQueries {
         for (Running query : byId.values()) {
             if (endOf(query) > at) {
                 for (int claim = 0; claim < query.claims.size(); claim++) {
-                    amounts[query.claims.resources()[claim]] -= query.claims.amounts()[claim];
+                    int resource = query.claims.resources()[claim];
+                    amounts[resource] -= query.claims.amounts()[claim];
+                    // Room that was booked before a move is in use under the new index too.
+                    int open = states.estate().successor(resource);
+                    amounts[open] -= open == resource ? 0 : query.claims.amounts()[claim];
                 }
             }
         }
@@ -226,10 +231,18 @@ final class RunningQueries {
         }
     }
 
+    /** Queries from before a move hold the resource under an earlier index. */
     private List<End> gatherEnds(int resource) {
+        int[] earlier = states.estate().moves().stream()
+                .mapToInt(Ownership.Move::from)
+                .filter(closed -> states.estate().successor(closed) == resource)
+                .toArray();
         List<End> ends = new ArrayList<>();
         for (Running query : byId.values()) {
             long amount = query.claims.amountOf(resource);
+            for (int closed : earlier) {
+                amount += query.claims.amountOf(closed);
+            }
             if (amount > 0) {
                 ends.add(new End(query, endOf(query), amount));
             }

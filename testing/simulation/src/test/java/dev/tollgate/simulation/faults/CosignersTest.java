@@ -120,6 +120,19 @@ class CosignersTest {
     }
 
     @Test
+    @KnownBug("NEW231")
+    void aShrinkJustAfterItsOwnerIsLostKeepsItsPromise() {
+        String old = regions.admit(regions.pinned(NA, "ap1", 10).withLeaseS(600));
+        regions.renew(old);
+        regions.stage.runFor(1);
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(2);
+
+        String next = regions.admit(regions.pinned(NA, "ap1", 5).withLeaseS(600).withReplaces(old));
+        assertThat(regions.keeps(next, 200)).as("the lease goes on").isTrue();
+    }
+
+    @Test
     @KnownBug("NEW218")
     void anEarlierHeirThatIsAwayEndsNoLease() {
         String id = regions.admit(regions.pinned(NA, "eu1", 10).withLeaseS(30));

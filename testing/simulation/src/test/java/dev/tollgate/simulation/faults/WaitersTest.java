@@ -97,6 +97,31 @@ class WaitersTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"na1, 1, false", "na1, 1, true", "eu1, 0, false", "eu1, 0, true", "eu1, 2, false", "eu1, 2, true"})
+    void roomIsHeldForALargeWaiterAtASiteThatHasMoved(String site, int heir, boolean waitsAlready) {
+        String running = regions.admit(running(site, 160, 34).withValue(1e8));
+        Query large = running(site, 256, 600).withMaxWaitS(45);
+        if (waitsAlready) {
+            regions.stage.submit(large);
+        }
+        regions.move(heir, List.of(site), List.of(), null);
+        if (!waitsAlready) {
+            regions.stage.submit(large);
+        }
+        regions.stage.runFor(24);
+
+        assertThat(regions.fits(running(site, 128, 3600).withValue(1e8))).isFalse();
+        regions.complete(running);
+        regions.stage.runFor(3);
+        assertThat(regions.read(large.id()).mayRun()).isTrue();
+    }
+
+    private Query running(String site, double cores, double durationS) {
+        Query query = lasting(site, cores);
+        return Query.of(query.id(), durationS, query.inputs()).withValue(1e9).withLeaseS(60);
+    }
+
     private Query lasting(String site, double cores) {
         return regions.pinned(NA, site, cores).withLeaseS(60);
     }
