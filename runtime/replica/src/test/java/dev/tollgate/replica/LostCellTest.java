@@ -17,7 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every disk of a cell loses its records at once. The cell stops until the operator accepts the loss. */
@@ -62,6 +66,28 @@ class LostCellTest {
             cell.stop(0, 1, 2);
             cell.startAll().awaitAgreement();
         }
+    }
+
+    @Test
+    @Timeout(300)
+    void aRestoredReplicaIsReadyOnlyOnceARestartWouldNotTakeItForABackup() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            goBack(cell, true);
+            cell.startAll().awaitObstacle(2, "backups");
+            List<CompletableFuture<Boolean>> marked = IntStream.range(0, 3)
+                    .mapToObj(replica -> CompletableFuture.supplyAsync(
+                            () -> isMarkedOnceReady(cell, replica), task -> new Thread(task).start()))
+                    .toList();
+            acceptLoss(cell, 2);
+            assertThat(marked).map(one -> one.get()).containsOnly(false);
+        }
+    }
+
+    private static boolean isMarkedOnceReady(TestCell cell, int replica) {
+        while (cell.get(replica).obstacle() != null) {
+            LockSupport.parkNanos(200_000);
+        }
+        return Files.exists(cell.folder(replica).resolve("backup"));
     }
 
     @Test

@@ -195,10 +195,12 @@ public final class Consensus implements AutoCloseable {
         return ReplicaStates.of(engine.log.division());
     }
 
-    /** Why it neither votes nor answers, or null once it has caught up. */
+    /** Why it neither votes nor answers, or is not safe to restart. Null once it has caught up and is sealed. */
     public @Nullable String obstacle() {
         String copying = engine.keeper.obstacle();
-        return copying != null ? copying : engine.participant.obstacle();
+        String obstacle = copying != null ? copying : engine.participant.obstacle();
+        // An operator restarts what is ready, and a cell with most of its folders unsealed would wait for an override.
+        return obstacle == null && engine.participant.awaitsSeal() ? "it has yet to seal its folder" : obstacle;
     }
 
     /** The last entry that is known here to be committed. */

@@ -67,6 +67,7 @@ final class Recovery {
     private volatile boolean lossAccepted;
     private volatile boolean stranger;
     private volatile boolean owesOverride;
+    private volatile boolean awaitsSeal = true;
     private volatile long overriddenInTerm = -1;
     private volatile Map<String, Long> goesOnWith = Map.of();
     private volatile String obstacle = "it has just started";
@@ -110,6 +111,11 @@ final class Recovery {
                 seal.isTorn());
     }
 
+    /** Whether a restart would still take its folder for a copy. */
+    boolean awaitsSeal() {
+        return awaitsSeal;
+    }
+
     /** Whether it can go on only without its records. */
     boolean isStranger() {
         return stranger;
@@ -143,6 +149,7 @@ final class Recovery {
             log.sealSynced();
             seal.affix();
         }
+        awaitsSeal = !seal.holds() || seal.isTorn();
         if (founder && !log.applied().equals(Position.NONE)) {
             data.remove(data.founderMark());
             founder = false;
