@@ -30,5 +30,14 @@ The same again, after the fixes to the seal, the witnesses, shrinks and waiting:
 
 The median is 16% lower, and the p99 wait a quarter longer.
 
+And after nearly all of this release's fixes:
+
+| build | decisions a second | p99 wait, ms |
+| --- | --- | --- |
+| 00a83f6 | 27,071, 37,500, 38,062 | 378, 281, 273 |
+| a9b8b5a | 29,111, 35,084, 29,865 | 328, 299, 343 |
+
+The median is a fifth lower. The ranges overlap, since the first run of 00a83f6 waited for its host's cores.
+
 Of the 15 replays of Tollgate's prices in docs/prices.md, one refused more than the last release's page gave: `facebook` with waits, 2.25% of the value against 2.17%.
 After the later fixes to the waiting line, which hold room for other cells' large queries, the traces without waits were unchanged. With waits, `facebook` refused 2.36%, `lcg` 4.34% where it had refused 4.30%, and `ctc` 1.39% where it had refused 1.30%.
