@@ -50,7 +50,14 @@ class StoredClustersIT {
     private Path folder;
 
     @ParameterizedTest(name = "{0}, from the {1}")
-    @CsvSource({"bf2e603, checkpoints", "bf2e603, logs", "00a83f6, checkpoints", "00a83f6, logs"})
+    @CsvSource({
+        "bf2e603, checkpoints",
+        "bf2e603, logs",
+        "00a83f6, checkpoints",
+        "00a83f6, logs",
+        "c850545e, checkpoints",
+        "c850545e, logs"
+    })
     void opensWhole(String release, String source) throws Exception {
         new Launch(
                         folder,
