@@ -32,6 +32,11 @@ public interface Outbox {
         reading.run();
     }
 
+    /** Whether sites and links hand out their spare capacity. Without it, a query on a floor would stand still. */
+    default boolean sharesSpare() {
+        return true;
+    }
+
     /** New queries are turned away while the replicas have no room for more leases. */
     default LeaseMemory leaseMemory() {
         return LeaseMemory.UNBOUNDED;

@@ -1,10 +1,10 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
@@ -46,7 +46,7 @@ final class Accounts {
     /** Follows the date of each batch. */
     void moveTo(long timeMs) {
         dateMs = timeMs;
-        if (estate.hasLevel(FeatureLevel.TWO)) {
+        if (estate.has(Capability.BUDGET_PERIODS)) {
             fences = fences.datedAt(timeMs);
         }
     }
@@ -102,7 +102,8 @@ final class Accounts {
             int index = claims.resources()[i];
             Resource resource = estate.resource(index);
             long more = claims.amounts()[i] - freed.amountOf(index);
-            boolean takesNothingNew = more <= 0 && freed.amountOf(index) > 0 && estate.hasLevel(FeatureLevel.TWO);
+            boolean takesNothingNew =
+                    more <= 0 && freed.amountOf(index) > 0 && estate.has(Capability.KEPT_REPLACEMENTS);
             if (more > spare(index) && !takesNothingNew) {
                 return resource.name() + " has no room";
             }
@@ -248,7 +249,7 @@ final class Accounts {
     private boolean isPastItsPeriod(Resource resource) {
         return resource.owner() != cell
                 && resource.isBudget()
-                && estate.hasLevel(FeatureLevel.TWO)
+                && estate.has(Capability.BUDGET_PERIODS)
                 && !loans.terms().coversSpending(resource, dateMs);
     }
 

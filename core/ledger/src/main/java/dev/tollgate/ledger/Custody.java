@@ -2,6 +2,7 @@ package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Ownership;
@@ -61,10 +62,10 @@ public record Custody(
 
     /** The level rises only once every cell has the version before. A new quota must not stop its tenant meanwhile. */
     Custody amended(Estate before, Estate after, int cell, long clockMs) {
-        if (!after.hasLevel(FeatureLevel.ONE) || after.cellCount() == 1) {
+        if (!after.has(Capability.WITHHELD_RESOURCES) || after.cellCount() == 1) {
             return allSettled(after);
         }
-        Custody known = before.hasLevel(FeatureLevel.ONE) ? this : allSettled(before);
+        Custody known = before.has(Capability.WITHHELD_RESOURCES) ? this : allSettled(before);
         long[] amounts = Arrays.copyOf(known.withheld, after.resourceCount());
         IntStream.range(before.resourceCount(), amounts.length)
                 .filter(index -> after.resource(index).owner() == cell
@@ -112,7 +113,7 @@ public record Custody(
 
     /** Notes the new moves, and counts a wait that the operator has shortened from now. */
     private Custody closing(Estate estate, long clockMs) {
-        if (!estate.hasLevel(FeatureLevel.TWO)) {
+        if (!estate.has(Capability.TOPOLOGY_HISTORY)) {
             return this;
         }
         List<Closing> all = new ArrayList<>();

@@ -2,8 +2,8 @@ package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +127,7 @@ final class Lapses {
     /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */
     void assumeTerm(int borrower) {
         if (borrower != cell
-                && accounts.estate().hasLevel(FeatureLevel.TWO)
+                && accounts.estate().has(Capability.ASSUMED_TERMS)
                 && loans.terms().grantedTo(borrower) == null
                 && Arrays.stream(accounts.estate().ownedBy(cell))
                         .anyMatch(resource -> loans.outstanding(resource, borrower) > 0)) {
@@ -141,7 +141,7 @@ final class Lapses {
     /** Follows a new topology. */
     void amended(Estate before) {
         Estate after = accounts.estate();
-        if (!before.hasLevel(FeatureLevel.ONE) && after.hasLevel(FeatureLevel.ONE)) {
+        if (!before.has(Capability.LAPSING_LOANS) && after.has(Capability.LAPSING_LOANS)) {
             // Until now, holders were promised their whole leases.
             leases.all().forEach(held -> leases.pin(held, Long.MAX_VALUE));
         }

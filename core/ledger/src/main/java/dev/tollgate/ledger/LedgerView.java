@@ -1,8 +1,8 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Resource;
 import java.util.List;
@@ -33,7 +33,7 @@ public record LedgerView(
     /** A version that this cell never saw may have raised a capacity, and the next lowered it again. */
     public static boolean mayBeLowered(int resource, Estate before, Estate after) {
         long version = before.charter().version();
-        boolean inBetween = before.hasLevel(FeatureLevel.TWO)
+        boolean inBetween = before.has(Capability.TOPOLOGY_HISTORY)
                 ? after.charter().owners().loweredIn().getOrDefault(resource, 0L) > version
                 : after.charter().version() > version + 1;
         return inBetween

@@ -1,7 +1,7 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Resource;
 
@@ -60,7 +60,9 @@ public enum LoanRule {
             case SITE_OR_LINK, SHARED_POOL, GUARANTEE -> 0;
             case QUOTA -> resource.capacity() / 2;
             case BUDGET ->
-                estate.hasLevel(FeatureLevel.TWO) ? resource.capacity() / 5 / Math.max(1, estate.cellCount() - 1) : 0;
+                estate.has(Capability.BUDGET_PERIODS)
+                        ? resource.capacity() / 5 / Math.max(1, estate.cellCount() - 1)
+                        : 0;
         };
     }
 }

@@ -2,8 +2,8 @@ package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +99,7 @@ public final class Loans {
             return 0;
         }
         long standing = term.standing().getOrDefault(resource, 0L);
-        return standing > 0 && term.remainingMs(clockMs) == 0 && estate.hasLevel(FeatureLevel.TWO)
+        return standing > 0 && term.remainingMs(clockMs) == 0 && estate.has(Capability.PARTIAL_STANDING_SHARES)
                 ? Math.min(all, term.pinned(clockMs).getOrDefault(resource, 0L) - standing)
                 : all;
     }

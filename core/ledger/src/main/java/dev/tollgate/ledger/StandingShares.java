@@ -1,7 +1,7 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +65,7 @@ final class StandingShares {
                 ? amount
                 : 0);
         boolean all = fitting.size() == others.size();
-        if (fitting.size() > 0 && (all || accounts.estate().hasLevel(FeatureLevel.TWO))) {
+        if (fitting.size() > 0 && (all || accounts.estate().has(Capability.PARTIAL_STANDING_SHARES))) {
             held.onShare = all;
             held.someShares = all ? null : resting.plus(fitting);
             count(fitting, 1);

@@ -270,6 +270,11 @@ public final class Replica implements AutoCloseable {
 
     /** Joins the leader to the log and the network. */
     private final class Wiring implements Outbox, Consensus.Listener {
+        @Override
+        public boolean sharesSpare() {
+            return false;
+        }
+
         private final PlannerPool planners =
                 new PlannerPool(Runtime.getRuntime().availableProcessors());
         private final Network network;

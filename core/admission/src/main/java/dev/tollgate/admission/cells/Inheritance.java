@@ -51,11 +51,11 @@ final class Inheritance {
             Handover.State state = handover.state();
             byHeir.merge(handover.heir(), bounds[number], Handover::sum);
             timed |= state == Handover.State.OUTWAITING && bounds[number] > 0;
-            if (bounds[number] == 0 && state != Handover.State.DRAINED && estate.hasLevel(FeatureLevel.TWO)) {
+            if (bounds[number] == 0 && state != Handover.State.DRAINED && estate.hasLevel(FeatureLevel.OLDEST)) {
                 due.add(new Entry.Drained(number));
             }
         }
-        if (estate.hasLevel(FeatureLevel.TWO)) {
+        if (estate.hasLevel(FeatureLevel.OLDEST)) {
             context.peers().all().forEach(peer -> noteVacated(peer.cell, due));
         }
         byHeir.forEach((heir, bound) -> {

@@ -43,7 +43,7 @@ final class BudgetClock {
             }
         } else if (dayJustBefore(loggedMs) < day
                 && endedBefore != day
-                && states.estate().hasLevel(FeatureLevel.TWO)
+                && states.estate().hasLevel(FeatureLevel.OLDEST)
                 && context.peers().allSay(gossip -> hasBegun(day, gossip))
                 && budgets().anyMatch(budget -> budget.reserved() > 0)) {
             endedBefore = day;

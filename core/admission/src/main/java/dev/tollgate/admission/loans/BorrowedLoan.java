@@ -12,7 +12,6 @@ import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -255,7 +254,7 @@ public final class BorrowedLoan extends Loan {
 
     private boolean isAllUsable(ResourceState resource, Message.@Nullable Offer offer) {
         boolean open = state().takesNewWork() && !resource.mayBeDraining();
-        if (resource.rule == LoanRule.BUDGET && states.estate().hasLevel(FeatureLevel.TWO)) {
+        if (resource.rule == LoanRule.BUDGET) {
             return (open || openShare(resource) > 0)
                     && terms().coversSpending(
                                     resource.resource(), context.calendar().dateMs());

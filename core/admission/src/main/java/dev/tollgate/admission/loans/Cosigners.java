@@ -50,7 +50,7 @@ final class Cosigners {
                 && heir != states.cell()
                 && !uncommitted.get(heir)
                 && !states.ledger().fenced(heir)
-                && states.estate().hasLevel(FeatureLevel.TWO)
+                && states.estate().hasLevel(FeatureLevel.OLDEST)
                 && !states.termOwnersOf(closed.index).contains(heir)
                 && !states.ledger().loans().terms().mayPassOn(closed.index, states.estate());
     }

@@ -172,9 +172,7 @@ final class LoanTerm {
         long clockMs = states.ledger().clockMs();
         List<TermRequest.Pin> pins = context.leases().pins().past(clockMs + Terms.TERM_MS, owner.cell);
         pins.addAll(standingPins);
-        Long dateMs = states.estate().hasLevel(FeatureLevel.TWO)
-                ? Long.valueOf(context.calendar().dateMs())
-                : null;
+
         asked = new TermRequest(
                 context.epoch(),
                 time.stamp(),
@@ -182,10 +180,9 @@ final class LoanTerm {
                 states.version(),
                 clockMs,
                 pins,
-                dateMs,
+                context.calendar().dateMs(),
                 states.passedOnTo(owner.cell));
-        if (states.estate().hasLevel(FeatureLevel.TWO)
-                && (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD)) {
+        if (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD) {
             List<ClockReading> readings = context.agentClocks().readings();
             witnessed = readings.isEmpty() ? null : new Witnessed(readings, asked.stamp());
         }
@@ -228,7 +225,6 @@ final class LoanTerm {
     private void keepIfFenced() {
         if (!keepProposed
                 && states.ledger().fenced(owner.cell)
-                && states.estate().hasLevel(FeatureLevel.TWO)
                 && granted != null
                 && time.now() < granted.stamp() + Terms.TERM_MS * Timeline.MILLISECOND
                 && context.peers().allSay(gossip -> gossip.fencedCells().contains(owner.cell))) {

@@ -19,6 +19,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.ReplayOnly;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class AdminHandler {
         ClusterConfig clusterConfig = states.estate().charter();
         ClusterConfig next;
         try {
+            if (!context.outbox().sharesSpare()) {
+                ReplayOnly.refuseDeadlines(topology);
+            }
             next = amendment().edit(topology);
         } catch (InvalidInputException fault) {
             reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
@@ -121,12 +125,12 @@ public final class AdminHandler {
         }
     }
 
-    /** The first release's data is opened only after a full stop, so no older node runs once every leader is of this release. */
-    public void leaveLevelZero() {
+    /** Data from before the last release is opened only after a full stop. Nodes of the last release may still run. */
+    public void raiseOldData() {
         if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)
                 && peers.allSay(
                         gossip -> gossip.status() != null && gossip.status().bounds() != null)) {
-            raiseFeatureLevel(FeatureLevel.LATEST, answer -> {});
+            raiseFeatureLevel(FeatureLevel.OLDEST, answer -> {});
         }
     }
 

@@ -8,7 +8,6 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.waiting.RunningQueries.Forecast;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.FeatureLevel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,7 +123,7 @@ final class Holds {
         long wanted = hold.needs.amountOf(state.index) - running.releasedBy(state, hold.start);
         boolean declined = hold.leftToOwners.amountOf(state.index) > 0 && !state.ownerHolds();
         long held = declined ? 0 : Math.max(0, Math.min(wanted, unreserved(state)));
-        if (asksOwner(state)) {
+        if (!state.owned) {
             state.setAwaited(wishOf(hold.holder, state, Math.max(0, wanted - held)), states.cell());
         }
         if (held != state.held()) {
@@ -241,11 +240,7 @@ final class Holds {
     }
 
     private boolean isLeftToOwner(ResourceState state) {
-        return asksOwner(state) && running.nextRelease(state) == 0;
-    }
-
-    private boolean asksOwner(ResourceState state) {
-        return !state.owned && states.estate().hasLevel(FeatureLevel.TWO);
+        return !state.owned && running.nextRelease(state) == 0;
     }
 
     private static boolean isWorthIt(Attempt attempt, Forecast forecast) {

@@ -18,7 +18,8 @@ public final class OldNodesCanRead implements Invariant {
             Entry$Admit Entry$Reject Entry$Read Entry$Renew Entry$Complete Entry$Cancel Entry$Tick Entry$Barrier
             Entry$Problems Entry$Lent Entry$Returned Entry$LongestLease Entry$GrantTerm Entry$WriteOff Entry$WrittenOff
             Entry$TermOver Entry$Pin Entry$OpenShares Entry$Amend Entry$Fence Entry$Seen Entry$WentBack Entry$Settle
-            Entry$Withhold Entry$Note
+            Entry$Withhold Entry$Note Entry$Resume Entry$HoldTerm Entry$KeepLoan Entry$PassOn Entry$Cosign Entry$Drained
+            Entry$Vacated Entry$DayBegun
             Answer$Recorded Answer$Conflict Answer$Pending Answer$Unknown Answer$Invalid Answer$Gone Answer$Overloaded
             Answer$Unavailable Answer$Misdirected Answer$Quoted Answer$Synced Answer$Waiting Answer$Listed Answer$Day
             Answer$Asked Answer$Reported
@@ -39,9 +40,9 @@ public final class OldNodesCanRead implements Invariant {
             // The last release would skip the field, and so book the admission differently.
             if (!raised
                     && entry instanceof Entry.Admit admit
-                    && (admit.carried() != null || admit.paidMicroUsd() != null || admit.shrinks() != null)) {
-                throw new Violation(
-                        this, admit.query().id() + " carries room or a bill over before the feature level rose");
+                    && (admit.query().finishWithinS() != null
+                            || admit.decision().placement().deadline() != null)) {
+                throw new Violation(this, admit.query().id() + " has a deadline before the feature level rose");
             }
         }
     }

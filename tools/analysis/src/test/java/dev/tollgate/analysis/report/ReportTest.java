@@ -16,6 +16,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,8 @@ class ReportTest {
         recording.sampled(10.7, priced(0.75));
 
         Bound bound = new Bound(2, 4, 4, 0, 0, 1, List.of());
-        ReplaySummary summary = new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, 0, 0, Map.of(), 0, 0, 0);
+        ReplaySummary summary =
+                new ReplaySummary(2, 1, 75, 1, 0, 2.5, 0, 0, 0, 0, Map.of(), 0, 0, 0, new Timeliness(0, 0, 0, 0, 0));
         List<Recording.Run> runs = List.of(recording.finish("p", summary, 0));
         String html = new Report(
                         MARKUP,

@@ -4,6 +4,7 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.ReplayOnly;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.List;
@@ -34,6 +35,7 @@ public record Founding(@Nullable Integer cells, @Nullable Integer replicas, Map<
     }
 
     public ClusterConfig charter(Topology topology) {
+        ReplayOnly.refuseDeadlines(topology);
         ClusterConfig usual = ClusterConfig.found(
                 topology,
                 cells == null ? CellLayout.byRegion(topology, replicas) : CellLayout.of(topology, cells, replicas));

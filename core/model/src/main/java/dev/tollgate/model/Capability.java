@@ -1,0 +1,53 @@
+package dev.tollgate.model;
+
+/**
+ * A behaviour that begins at some {@link FeatureLevel}. Replicas of two releases apply one log, and old logs are applied
+ * again at a start, so the ledger keeps the rule that each capability replaced. A leader needs only those above {@link
+ * FeatureLevel#OLDEST}, since it decides nothing below that.
+ */
+public enum Capability {
+    /** A loan has a term, and lapses when its borrower is lost. */
+    LAPSING_LOANS(FeatureLevel.ONE),
+
+    /** A cell withholds a new or moved resource until every other cell has logged it. */
+    WITHHELD_RESOURCES(FeatureLevel.ONE),
+
+    /** A loan whose borrower never asked for a term gets one. */
+    ASSUMED_TERMS(FeatureLevel.TWO),
+
+    /** A lease rests on the standing shares that it fits, though it does not fit them all. */
+    PARTIAL_STANDING_SHARES(FeatureLevel.TWO),
+
+    /** A replaced query keeps its room until its holder stops, and its successor may keep room that is overdrawn. */
+    KEPT_REPLACEMENTS(FeatureLevel.TWO),
+
+    /** A lease records its tenant, its expected end and its bill, for later leaders and replacements. */
+    LEASE_DETAILS(FeatureLevel.TWO),
+
+    /** A loan of a budget ends with its period, and a new leader's first batch does not set the date. */
+    BUDGET_PERIODS(FeatureLevel.TWO),
+
+    /** The topology records when a capacity was lowered or a guarantee raised, and what is known of each move. */
+    TOPOLOGY_HISTORY(FeatureLevel.TWO),
+
+    /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
+    DEADLINES(FeatureLevel.THREE);
+
+    private final int level;
+
+    Capability(int level) {
+        this.level = level;
+    }
+
+    public boolean isIn(int featureLevel) {
+        return featureLevel >= level;
+    }
+
+    /** Throws an {@link InvalidInputException} for a field that a node of the last release would drop in silence. */
+    public void requireFor(String field, int featureLevel) {
+        if (!isIn(featureLevel)) {
+            throw new InvalidInputException(
+                    field, "cannot be used until every replica and agent runs this release. Leave it out until then.");
+        }
+    }
+}
