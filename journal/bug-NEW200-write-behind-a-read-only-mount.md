@@ -1,6 +1,6 @@
 # NEW200. Through a read-only mount, a relay can mix versions during one long write
 
-Status: open
+Status: fixed
 
 A developer that was a model found it on real processes, while fixing [NEW140](bug-NEW140-write-that-no-read-waits-for.md), of which it is the rest.
 
@@ -13,4 +13,6 @@ By reading, an asynchronous direct write (AIO or io_uring) can do the same on an
 **Tried.** NEW140 lists the ten read-only calls that were timed, read leases, and sums of the contents. `SEEK_DATA` would do on a tmpfs, but Java 17 has it only with a native library.
 To refuse read-only mounts would make operators give relays the right to write, which is worse.
 
-**Expected failure.** `FileStampsTest.norThroughAReadOnlyMount`, which needs `unshare`.
+**Fix.** The relay no longer waits for writes. It asks the kernel whether the file is open for writing, and refuses where the kernel cannot say: see [the design](file-versions.md).
+
+**Test.** `FileStampsTest.stampsAreNotSettledDuringAWriteBehindAReadOnlyMount` was the expected failure. `ChangingFilesTest` has a paused writer, a mapping and a tmpfs.

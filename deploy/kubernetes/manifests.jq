@@ -38,6 +38,13 @@ def folder_claims:
 
 def probe(path): {httpGet: {scheme: "HTTPS", path: path, port}, timeoutSeconds: 5};
 
+# Only with CAP_LEASE may a relay ask whether a file of another user is being written. Kubernetes gives capabilities to
+# root alone, so the container starts as root, and setpriv at once becomes the usual user with that one capability.
+def with_cap_lease:
+  .command = ["setpriv", "--reuid=65532", "--regid=65532", "--keep-groups", "--inh-caps=-all,+lease", "--ambient-caps=+lease"]
+    + .command
+  | .securityContext *= {runAsNonRoot: false, runAsUser: 0, runAsGroup: 65532, capabilities: {add: ["LEASE", "SETUID"]}};
+
 def container($data_dir): {
   name: "node",
   image: $image,
@@ -69,7 +76,7 @@ def pod($data_dir): {
     automountServiceAccountToken: false,
     securityContext: {
       runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: "OnRootMismatch", seccompProfile: {type: "RuntimeDefault"}},
-    containers: [container($data_dir)],
+    containers: [if all(.folders[]; .immutable) then container($data_dir) else container($data_dir) | with_cap_lease end],
     volumes: [
       {name: "config", secret: {secretName: .service, defaultMode: 288}},
       {name: "run", emptyDir: {}},

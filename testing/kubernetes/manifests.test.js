@@ -16,7 +16,7 @@ const FOLDERS = [
   { name: "lake", site: "fra", path: "/data/lake/" },
   { name: "hr", site: "fra", path: "/data/lake/hr", tenants: ["crm"] },
   { name: "Lake_2", site: "fra", path: "/data/lake2" },
-  { name: "lake", site: "iad", path: "/mnt/é" },
+  { name: "lake", site: "iad", path: "/mnt/é", immutable: true },
 ];
 const work = mkdtempSync(join(tmpdir(), "tollgate-kubernetes"));
 after(() => rmSync(work, { recursive: true }));
@@ -125,6 +125,18 @@ const PROMISES = {
       assert.equal(new Set(claims.map((claim) => claim.claimName)).size, FOLDERS.length - 1, "hr lies in lake");
     },
     plant: (manifests) => first(manifests, "relay").container.volumeMounts.pop(),
+  },
+  "only a relay with a folder that may change has a capability, and its node does not run as root": {
+    check(manifests) {
+      for (const { config, container, pod } of nodesOf(manifests)) {
+        const { capabilities, runAsNonRoot } = { ...pod.securityContext, ...container.securityContext };
+        const asksForLeases = (config.relay?.folders ?? []).some((folder) => !folder.immutable);
+        assert.deepEqual(capabilities, { drop: ["ALL"], ...(asksForLeases && { add: ["LEASE", "SETUID"] }) });
+        assert.equal(runAsNonRoot, !asksForLeases);
+        assert.equal(/^setpriv --reuid=65532 .*--ambient-caps=\+lease /.test(container.command.join(" ")), asksForLeases);
+      }
+    },
+    plant: (manifests) => first(manifests, "relay").container.command.shift(),
   },
   "a replica's data outlasts its pod, and no other node holds a disk": {
     check(manifests) {

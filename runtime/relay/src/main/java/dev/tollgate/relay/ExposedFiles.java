@@ -17,7 +17,6 @@ import java.util.OptionalInt;
 
 /** Serves the files of this site that the configuration exposes, and no others. */
 final class ExposedFiles implements Origin {
-    private final FileVersions versions = new FileVersions();
     private final ExposedFolders folders;
     private final WorkerExecutor disk;
 
@@ -31,15 +30,13 @@ final class ExposedFiles implements Origin {
         return disk.executeBlocking(() -> content(folders.find(read), read), false);
     }
 
-    Future<List<String>> unreadableFolders() {
-        return disk.executeBlocking(folders::unreadable, false);
+    Future<List<String>> folderFaults() {
+        return disk.executeBlocking(folders::faults, false);
     }
 
-    private Content content(Path file, Read read) throws IOException, InterruptedException {
-        boolean readsAPart = !read.headOnly()
-                && read.headers().containsKey("Range")
-                && !read.headers().containsKey("If-None-Match");
-        FileVersion version = versions.of(file, readsAPart);
+    private Content content(ExposedFolders.Found found, Read read) throws IOException, InterruptedException {
+        Path file = found.file();
+        FileVersion version = new FileVersion(found.immutable() ? FileStamps.of(file) : FileStamps.settled(file));
         long size = version.stamps().size();
         Map<String, String> headers = new HashMap<>(
                 Map.of("ETag", version.etag(), "Last-Modified", version.lastModified(), "Content-Length", "" + size));

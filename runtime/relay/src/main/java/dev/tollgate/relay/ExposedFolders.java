@@ -12,6 +12,7 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ import java.util.Set;
 
 /** Which file a read names, and whether it may have it. Every method may wait for the disk. */
 final class ExposedFolders {
+    /** A real path, and whether its folder is declared immutable. */
+    record Found(Path file, boolean immutable) {}
+
     private final Map<ExposedFolder, Path> roots = new LinkedHashMap<>();
 
     ExposedFolders(List<ExposedFolder> folders) {
@@ -30,16 +34,22 @@ final class ExposedFolders {
         }
     }
 
-    /** The names of those that are missing, or closed to this process. */
-    List<String> unreadable() {
-        return roots.entrySet().stream()
-                .filter(root -> !Files.isDirectory(root.getValue().resolve(".")))
-                .map(root -> root.getKey().name())
-                .toList();
+    /** A sentence for each folder that cannot be served. */
+    List<String> faults() throws IOException {
+        List<String> faults = new ArrayList<>();
+        for (Map.Entry<ExposedFolder, Path> root : roots.entrySet()) {
+            ExposedFolder folder = root.getKey();
+            if (!Files.isDirectory(root.getValue().resolve("."))) {
+                faults.add("The folder " + folder.name() + " is missing, or closed to this relay's user.");
+            } else if (!folder.neverChangesInPlace() && !Writers.areKnownAt(root.getValue())) {
+                faults.add("The folder " + folder.name() + " " + Writers.UNKNOWN_FILE_SYSTEM);
+            }
+        }
+        return faults;
     }
 
     /** What lies outside the folder, or is forbidden, looks the same whether it exists or not. */
-    Path find(Read read) {
+    Found find(Read read) {
         Path asked = decode(read.path());
         for (Path name : asked) {
             if (name.toString().equals("..")) {
@@ -60,7 +70,7 @@ final class ExposedFolders {
         if (real.startsWith(nearestReal(folder.getValue()))) {
             requireAllowedByAllThatHold(real, read.route());
             if (Files.isRegularFile(real) && Files.exists(wanted) && Files.isReadable(real)) {
-                return real;
+                return new Found(real, folder.getKey().neverChangesInPlace());
             }
         }
         throw new ReadRefusal(

@@ -40,12 +40,7 @@ final class FileBody implements Body {
         byte[] into = chunk.length < length ? new byte[length] : chunk;
         chunk = into;
         long from = position;
-        ByteBuffer buffer = ByteBuffer.wrap(into, 0, length);
-        BlockSums sums = version.sums();
-        int got = sums == null ? file.read(buffer, from) : sums.readChecked(file, buffer, from);
-        if (from + got == end) {
-            FileStamps.flush(file); // NFS, for one, stamps a store through a mapping only then.
-        }
+        int got = file.read(ByteBuffer.wrap(into, 0, length), from);
         if (got <= 0 || !version.stamps().equals(FileStamps.of(path))) {
             throw new IOException("The file has changed.");
         }

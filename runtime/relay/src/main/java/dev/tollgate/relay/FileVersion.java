@@ -8,17 +8,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One state of a file, and how it meets a request's conditions, as in RFC 9110, section 13.
- *
- * @param sums null where the stamps alone tell versions apart
- */
+/** One state of a file, and how it meets a request's conditions, as in RFC 9110, section 13. */
 @SuppressWarnings("JavaUtilDate")
-record FileVersion(FileStamps stamps, @Nullable BlockSums sums) {
+record FileVersion(FileStamps stamps) {
     /** It leaves out what differs between copies, since one input's requests may go to several. */
     String etag() {
         return "\"" + Long.toHexString(stamps.modified().to(TimeUnit.NANOSECONDS)) + "-"
-                + Long.toHexString(stamps.size()) + (sums == null ? "" : "-" + sums.digest()) + "\"";
+                + Long.toHexString(stamps.size()) + "\"";
     }
 
     String lastModified() {

@@ -75,11 +75,10 @@ final class ReadEndpoints {
     }
 
     private void health(HttpServerRequest request) {
-        files.unreadableFolders()
-                .compose(names -> names.isEmpty()
+        files.folderFaults()
+                .compose(faults -> faults.isEmpty()
                         ? Future.succeededFuture(Map.of("status", "ok"))
-                        : Future.failedFuture(new ReadRefusal(
-                                503, "The folders " + names + " are missing, or closed to this relay's user.")))
+                        : Future.failedFuture(new ReadRefusal(503, String.join(" ", faults))))
                 .onComplete(ok -> reply(request, ok), fault -> ReadRefusal.send(fault, request.response()));
     }
 

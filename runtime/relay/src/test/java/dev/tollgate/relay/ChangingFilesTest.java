@@ -1,19 +1,24 @@
 package dev.tollgate.relay;
 
 import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tollgate.transport.ExposedFolder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -21,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -59,7 +65,8 @@ class ChangingFilesTest {
                 root,
                 List.of(
                         new ExposedFolder("d", "a", data.toString(), null, null),
-                        new ExposedFolder("memory", "a", memory.toString(), null, null)),
+                        new ExposedFolder("memory", "a", memory.toString(), null, null),
+                        new ExposedFolder("immutable", "a", memory.toString(), null, null, true)),
                 64);
         rig.admit("fast", FAST_KBPS, 60, "abc");
         rig.admit("slow", 800, 60, "abc");
@@ -123,61 +130,76 @@ class ChangingFilesTest {
         assertThat(got.toByteArray()).doesNotContain(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"d", "memory"})
-    void aFileThatIsRewrittenThroughAMappingBreaksItsRead(String folder) throws Exception {
+    @Test
+    void aFileThatIsRewrittenThroughAMappingBreaksItsRead() throws Exception {
         byte[] bytes = new byte[600_000];
-        ByteBuffer mapped = map(folder, "mapped", bytes);
-        InputStream body = rig.open("c", "slow/inputs/0/files/" + folder + "/mapped");
+        Path file = Files.write(data.resolve("mapped"), bytes);
+        InputStream body = rig.open("c", "slow/inputs/0/files/d/mapped");
         assertThat(body.read()).isZero();
         Arrays.fill(bytes, (byte) 1);
-        mapped.put(0, bytes);
-        assertThatIOException().isThrownBy(body::readAllBytes);
-        assertThat(rig.get("c", "fast/inputs/0/files/" + folder + "/mapped").body())
-                .isEqualTo(bytes);
+        map(file, bytes.length).put(0, bytes);
+        ByteArrayOutputStream got = new ByteArrayOutputStream();
+        assertThatIOException().isThrownBy(() -> body.transferTo(got));
+        assertThat(got.toByteArray()).doesNotContain(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"d", "memory"})
-    void aStoreThroughAMappingMakesANewVersion(String folder) throws Exception {
-        ByteBuffer mapped = map(folder, "stored", new byte[200_000]);
-        String file = "fast/inputs/0/files/" + folder + "/stored";
-        for (byte value = 1; value < 4; value++) {
-            String tag = rig.get("c", file, "Range", "bytes=0-0")
-                    .headers()
-                    .firstValue("ETag")
-                    .orElseThrow();
-            mapped.put(150_000, value);
-            assertThat(rig.get("c", file, "If-None-Match", tag).body()[150_000]).isEqualTo(value);
-            assertThat(rig.get("c", file, "Range", "bytes=150000-", "If-Match", tag)
-                            .statusCode())
-                    .isEqualTo(412);
-        }
-    }
-
-    /** As in one long write, the footer changes after the head, and the stamps do not. */
-    @ParameterizedTest
-    @ValueSource(strings = {"d", "memory"})
-    void theHeadOfAFinishedFileDoesNotMatchAFooterReadHalfway(String folder) throws Exception {
-        ByteBuffer mapped = map(folder, "halfway", new byte[200_000]).put(0, (byte) 1);
-        String file = "fast/inputs/0/files/" + folder + "/halfway";
-        String tag = rig.get("c", file, "Range", "bytes=-1")
-                .headers()
-                .firstValue("ETag")
-                .orElseThrow();
+    /** The footer would change after the head, and the stamps would not. */
+    @Test
+    void aFileThatIsMappedForWritingIsRefusedThoughItsDescriptorIsClosed() throws Exception {
+        ByteBuffer mapped = map(data.resolve("halfway"), 200_000).put(0, (byte) 1);
+        HttpResponse<byte[]> answer = rig.get("c", "fast/inputs/0/files/d/halfway", "Range", "bytes=-1");
+        assertThat(answer.statusCode()).isEqualTo(503);
         mapped.put(199_999, (byte) 1);
-        assertThat(rig.get("c", file, "Range", "bytes=0-0", "If-Match", tag).statusCode())
-                .isEqualTo(412);
     }
 
-    /** All its pages are dirty. */
-    private static ByteBuffer map(String folder, String name, byte[] bytes) throws IOException {
-        try (FileChannel file = FileChannel.open(
-                (folder.equals("d") ? data : memory).resolve(name),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE)) {
-            return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes.length).put(0, bytes);
+    @Test
+    void aFileBetweenTwoWritesIsRefusedUntilItsWriterClosesIt() throws Exception {
+        Path file = Files.writeString(data.resolve("paused"), "old old");
+        String path = "fast/inputs/0/files/d/paused";
+        String old = rig.get("c", path).headers().firstValue("ETag").orElseThrow();
+        try (FileChannel writer = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            writer.write(UTF_8.encode("new"));
+            HttpResponse<byte[]> answer = rig.get("c", path);
+            assertThat(answer.statusCode()).isEqualTo(503);
+            assertThat(answer.headers().firstValue("Retry-After")).isPresent();
+            assertThat(answer.body()).asString().contains("open for writing");
+            writer.write(UTF_8.encode(" new"));
+        }
+        assertThat(rig.get("c", path).body()).asString().isEqualTo("new new");
+        assertThat(rig.get("c", path, "If-Match", old).statusCode()).isEqualTo(412);
+    }
+
+    @Test
+    void aTmpfsIsServedOnlyAsAnImmutableFolder() throws Exception {
+        assumeTrue(Files.getFileStore(memory).type().equals("tmpfs"));
+        Files.writeString(memory.resolve("kept"), "rows");
+        HttpResponse<byte[]> answer = rig.get("c", "fast/inputs/0/files/memory/kept");
+        assertThat(answer.statusCode()).isEqualTo(403);
+        assertThat(answer.body()).asString().contains("immutable: true");
+        assertThat(rig.get("c", "fast/inputs/0/files/immutable/kept").body())
+                .asString()
+                .isEqualTo("rows");
+
+        URI health = URI.create("https://" + rig.at("a").http() + "/health");
+        HttpResponse<String> said = rig.http.send(HttpRequest.newBuilder(health).build(), BodyHandlers.ofString());
+        assertThat(said.statusCode()).isEqualTo(503);
+        assertThat(said.body()).contains("The folder memory is not on").doesNotContain("The folder immutable");
+    }
+
+    @Test
+    void aFileThatIsRenamedOverAnotherInAnImmutableFolderIsANewVersion() throws Exception {
+        Path file = Files.writeString(memory.resolve("replaced"), "old");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+        String path = "fast/inputs/0/files/immutable/replaced";
+        String old = rig.get("c", path).headers().firstValue("ETag").orElseThrow();
+        Files.move(Files.writeString(memory.resolve("next"), "new"), file, StandardCopyOption.ATOMIC_MOVE);
+        assertThat(rig.get("c", path, "If-Match", old).statusCode()).isEqualTo(412);
+    }
+
+    private static ByteBuffer map(Path path, int bytes) throws IOException {
+        try (FileChannel file =
+                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes);
         }
     }
 

@@ -121,7 +121,7 @@ class ExposedFoldersTest {
     void aRelayIsReadyOnlyWithAllItsFolders() throws Exception {
         assertThat(page("/live").statusCode()).isEqualTo(200);
         assertThat(page("/health").statusCode()).isEqualTo(503);
-        assertThat(page("/health").body()).contains("[late]");
+        assertThat(page("/health").body()).contains("The folder late is missing");
         Files.createDirectory(late);
         assertThat(page("/health").statusCode()).isEqualTo(200);
     }

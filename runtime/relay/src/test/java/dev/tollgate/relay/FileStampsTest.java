@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.nio.file.ExtendedOpenOption;
-import dev.tollgate.testing.KnownBug;
+import dev.tollgate.relay.hop.ReadRefusal;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,35 +29,27 @@ class FileStampsTest {
 
     @Test
     void stampsAreNotSettledUntilTheWriteThatMadeThemHasEnded(@TempDir Path root) throws Exception {
-        settleDuringAWrite(root, root, root);
+        settleDuringAWrite(root, root);
     }
 
     /** The first write allocates the file, and so holds its lock alone. A flush may outlast a later one by chance. */
     @Test
-    void norUntilADirectWriteHasEnded(@TempDir Path root) throws Exception {
+    void stampsAreNotSettledUntilADirectWriteHasEnded(@TempDir Path root) throws Exception {
         for (int i = 0; i < 10; i++) {
-            settleDuringAWrite(root, root, root, ExtendedOpenOption.DIRECT);
+            settleDuringAWrite(root, root, ExtendedOpenOption.DIRECT);
         }
-    }
-
-    @Test
-    void norOnATmpfs(@TempDir Path root, @TempDir(factory = ChangingFilesTest.InMemory.class) Path memory)
-            throws Exception {
-        assumeTrue(Files.getFileStore(memory).getUsableSpace() > 2L * SIZE);
-        settleDuringAWrite(root, memory, memory);
     }
 
     /** The mount is in a namespace of its own, which lasts until that process's input ends. */
     @Test
-    @KnownBug("NEW200")
-    void norThroughAReadOnlyMount(@TempDir Path root) throws Exception {
+    void stampsAreNotSettledDuringAWriteBehindAReadOnlyMount(@TempDir Path root) throws Exception {
         String script = "mount --bind -o ro \"$0\" \"$0\" && echo mounted && exec cat";
         Process mount = new ProcessBuilder("unshare", "-rm", "sh", "-c", script, root.toString()).start();
         try (BufferedReader said = mount.inputReader()) {
             assumeTrue("mounted".equals(said.readLine()));
             Path readOnly = Path.of("/proc/" + mount.pid() + "/root" + root);
             for (int i = 0; i < 10; i++) {
-                settleDuringAWrite(root, root, readOnly, ExtendedOpenOption.DIRECT);
+                settleDuringAWrite(root, readOnly, ExtendedOpenOption.DIRECT);
             }
         } finally {
             mount.destroy();
@@ -70,35 +63,112 @@ class FileStampsTest {
         Files.setAttribute(path, "user:kept", new byte[] {1});
         FileStamps before = FileStamps.of(path);
 
-        assertThat(FileStamps.settled(path, FileStamps.fileSystemOf(path))).isEqualTo(before);
+        assertThat(FileStamps.settled(path)).isEqualTo(before);
         assertThat(FileStamps.of(path)).isEqualTo(before);
         assertThat(Files.readAttributes(path, "user:*")).containsOnlyKeys("kept");
     }
 
-    /** The file is written in {@code folder}, which the relay sees as {@code exposed}. */
-    private static void settleDuringAWrite(Path root, Path folder, Path exposed, OpenOption... writing)
-            throws Exception {
-        Path path = folder.resolve("file");
+    /** Each writer that opens the file while the relay has its lease sends this process a signal. */
+    @Test
+    void aWriterThatMeetsTheLeaseHarmsNeitherSide(@TempDir Path root) throws Exception {
+        Path path = Files.writeString(root.resolve("file"), "rows");
+        FutureTask<Boolean> writer = new FutureTask<>(() -> {
+            for (int i = 0; i < 20_000; i++) {
+                open(path).close();
+            }
+            return true;
+        });
+        new Thread(writer).start();
+        while (!writer.isDone()) {
+            Writers.have(path);
+        }
+        assertThat(writer.get()).isTrue();
+        assertThat(Writers.have(path)).isFalse();
+    }
+
+    @Test
+    void anotherUsersFileIsRefusedUnlessTheRelayHasCapLease(@TempDir Path root) throws Exception {
+        Path path = Files.writeString(root.resolve("file"), "rows");
+        assumeTrue(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give a file away.");
+        Files.setAttribute(path, "unix:uid", 65_000);
+
+        assertThat(settleWith("-all", path)).contains("CAP_LEASE");
+        assertThat(settleWith("-all,+lease", path)).isEqualTo("settled");
+    }
+
+    private static String settleWith(String capabilities, Path path) throws Exception {
+        String java = ProcessHandle.current().info().command().orElseThrow();
+        String classes = System.getProperty("java.class.path");
+        Process relay = new ProcessBuilder(
+                        "setpriv",
+                        "--inh-caps=-all",
+                        "--bounding-set=" + capabilities,
+                        java,
+                        "-cp",
+                        classes,
+                        Settle.class.getName(),
+                        path.toString())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try (BufferedReader said = relay.inputReader()) {
+            return said.readLine();
+        }
+    }
+
+    /** Settles the file that it is given, and says how that went. */
+    static final class Settle {
+        private Settle() {}
+
+        public static void main(String[] words) throws Exception {
+            try {
+                FileStamps.settled(Path.of(words[0]));
+                System.out.println("settled");
+            } catch (ReadRefusal refusal) {
+                System.out.println(refusal.getMessage());
+            }
+        }
+    }
+
+    /** The file is written in {@code root}, which the relay sees as {@code exposed}. */
+    private static void settleDuringAWrite(Path root, Path exposed, OpenOption... writing) throws Exception {
+        Path path = root.resolve("file");
         Files.deleteIfExists(root.resolve("source"));
-        try (FileChannel file = open(path);
-                FileChannel writer = open(path, writing);
-                FileChannel source = open(root.resolve("source"))) {
+        try (FileChannel file = open(path)) {
             file.write(ByteBuffer.wrap(new byte[] {1}), SIZE - 1);
             file.force(false);
-            Files.setLastModifiedTime(path, LONG_AGO);
+        }
+        Files.setLastModifiedTime(path, LONG_AGO);
+        try (FileChannel file = FileChannel.open(path);
+                FileChannel source = open(root.resolve("source"))) {
             // Zeros that take no heap, and are slow to come by.
             ByteBuffer zeros = source.map(FileChannel.MapMode.READ_WRITE, 0, SIZE);
-            FutureTask<Integer> write = new FutureTask<>(() -> writer.write(zeros));
+            FutureTask<Integer> write = new FutureTask<>(() -> {
+                try (FileChannel writer = open(path, writing)) {
+                    return writer.write(zeros);
+                }
+            });
             new Thread(write).start();
             while (Files.getLastModifiedTime(path).equals(LONG_AGO)) {
                 Thread.onSpinWait();
             }
 
-            FileStamps.settled(exposed.resolve("file"), FileStamps.fileSystemOf(path));
+            while (!settles(exposed.resolve("file"))) {
+                Thread.onSpinWait();
+            }
             ByteBuffer last = ByteBuffer.allocate(1);
             file.read(last, SIZE - 1);
             assertThat(write.get()).isEqualTo(SIZE);
             assertThat(last.get(0)).isZero();
+        }
+    }
+
+    private static boolean settles(Path file) throws IOException, InterruptedException {
+        try {
+            FileStamps.settled(file);
+            return true;
+        } catch (ReadRefusal refusal) {
+            assertThat(refusal).hasMessageContaining("open for writing");
+            return false;
         }
     }
 

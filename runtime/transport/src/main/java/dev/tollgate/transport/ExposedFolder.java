@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param name by which readers ask for it. Copies at several sites have one name.
  * @param allowedSites the only sites that its bytes may cross or reach, or null for any
  * @param tenants the only ones whose IDs may read it, or null for all
+ * @param immutable the operator's word that no file in it is changed in place, or read before it is whole
  */
 public record ExposedFolder(
         String name,
         String site,
         String path,
         @Nullable List<String> allowedSites,
-        @Nullable List<String> tenants) {
+        @Nullable List<String> tenants,
+        @Nullable Boolean immutable) {
     /** How an operator says that a folder is open to all. A relay's own file then has null. */
     public static final List<String> ALL_TENANTS = List.of("*");
 
@@ -47,6 +49,19 @@ public record ExposedFolder(
         }
     }
 
+    public ExposedFolder(
+            String name,
+            String site,
+            String path,
+            @Nullable List<String> allowedSites,
+            @Nullable List<String> tenants) {
+        this(name, site, path, allowedSites, tenants, null);
+    }
+
+    public boolean neverChangesInPlace() {
+        return Boolean.TRUE.equals(immutable);
+    }
+
     /** A relative path starts from the folder of the file that gave it. It stays text, which no locale can refuse. */
     public ExposedFolder givenIn(Path file) {
         String absolute = path.startsWith("/") ? path : file.toAbsolutePath().resolveSibling("") + "/" + path;
@@ -58,6 +73,6 @@ public record ExposedFolder(
                 names.add(step);
             }
         }
-        return new ExposedFolder(name, site, "/" + String.join("/", names), allowedSites, tenants);
+        return new ExposedFolder(name, site, "/" + String.join("/", names), allowedSites, tenants, immutable);
     }
 }

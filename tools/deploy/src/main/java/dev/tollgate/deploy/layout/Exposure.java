@@ -62,7 +62,8 @@ public record Exposure(List<ExposedFolder> folders) {
         return folders.stream()
                 .filter(folder -> folder.site().equals(site))
                 .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants())
-                        ? new ExposedFolder(folder.name(), site, folder.path(), folder.allowedSites(), null)
+                        ? new ExposedFolder(
+                                folder.name(), site, folder.path(), folder.allowedSites(), null, folder.immutable())
                         : folder)
                 .toList();
     }
