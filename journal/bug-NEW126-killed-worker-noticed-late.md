@@ -1,13 +1,24 @@
-# NEW126: a query just after a worker's death can be admitted to its cores
+# NEW126: a query just after a worker's death could be admitted to its cores
 
-Status: open
+Status: fixed
 
 **Found by** `WorkersIT.aLostWorkerLowersItsSitesCoresAndWhatRunsIsStillReleasedOnce`, once, at a load of about 150 on 32 cores. It kills a worker, and the very next query was admitted beyond the live cores.
-docs/workers.md says that a killed worker is noticed at once.
 
-**Cause,** by reading, since that run kept no log. The agent learns of the death when one event loop reads the closed connection, and answers probes on others. If that loop is held up, `SiteHealth` goes by the last heartbeat, for up to 1.5 s.
+**Cause.** The agent learnt of the death when one event loop read the closed connection, and answered probes on others. While that loop was held up, `SiteHealth` went by the last heartbeat, for up to 1.5 s.
 
-**Tried.** No fix was built, for want of time. Waiting in the test until the agent has noticed was rejected, since that is the very thing that it checks. So that test is unchanged, and can fail again on an overloaded machine.
-A fix left to try: before it answers a probe, an agent with workers lets their connections' loops take a turn, or calls the roll. Either adds to every decision at such a site.
+**Fix.** Before each answer the agent asks the kernel about its workers' sockets (`SocketPoll`: a selector of its own, which reads nothing). A worker counts only if the socket that brought its last heartbeat is open and has nothing unread,
+since the end of the stream may be behind unread bytes. Until then the probe is held (`HeldProbes`), and tried again each millisecond.
 
-**Expected failure.** `WorkerLossTest` holds up the agent's loops, and closes the worker.
+A second hole was found by reading. If the roll call stalled for 100 ms between its test for a closed connection and its redial, the old heartbeat counted for the new connection. A heartbeat now belongs to its connection.
+
+**Rejected, by argument.**
+
+| option | why not |
+| --- | --- |
+| Wait in the test until the agent has noticed. | That is the very thing that it checks. |
+| Let the workers' loops take a turn before each answer. | Netty stops reading after a short read, so a turn can take a heartbeat and leave the end of the stream behind it. No number of turns is known to be enough. |
+| Call the roll for each probe. | One paused worker would silence its whole site for a second, and each probe would cost a message to every worker. |
+
+**Test.** `WorkerLossTest` holds up all the agent's loops, and closes the worker. It failed before the fix. `WorkersIT` is unchanged.
+
+**Cost.** One `epoll_wait` for each probe. A probe that meets an unread heartbeat waits about 1 ms.

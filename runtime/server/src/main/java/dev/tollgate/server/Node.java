@@ -146,13 +146,14 @@ public final class Node implements AutoCloseable {
     }
 
     /** What each worker stands for follows from the site's servers, so an agent with workers keeps its topology fresh. */
-    private static SiteHealth watchWorkers(
-            NodeConfig config, ClusterRouter cluster, EventLoops loops, @Nullable Tls tls) {
+    private SiteHealth watchWorkers(NodeConfig config, ClusterRouter cluster, EventLoops loops, @Nullable Tls tls)
+            throws IOException {
         SiteHealth health = new SiteHealth(loops, tls, () -> {
             Estate estate = cluster.estate();
             int site = estate.siteIndex(config.site());
             return site == Estate.NONE ? null : estate.site(site);
         });
+        stopSteps.push(health::close);
         health.follow(config);
         loops.vertx().setPeriodic(TOPOLOGY_REFRESH_MS, timer -> {
             if (health.hasWorkers()) {

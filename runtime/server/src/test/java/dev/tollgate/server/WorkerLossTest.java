@@ -3,7 +3,6 @@ package dev.tollgate.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.ports.Ports;
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.Mesh;
@@ -27,7 +26,6 @@ class WorkerLossTest {
 
     @Test
     @Timeout(30)
-    @KnownBug("NEW126")
     void aWorkerThatHasClosedItsConnectionIsNotCountedWhileTheLoopIsHeldUp() throws Exception {
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
         try (EventLoops agent = new EventLoops()) {

@@ -5,6 +5,8 @@ import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.parsetools.RecordParser;
+import java.nio.channels.SelectableChannel;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -106,6 +108,11 @@ public final class Connection<T> {
     /** Whether the peer has shown that it receives, and nothing since suggests otherwise. */
     public boolean proven() {
         return everHeard && !doubtful();
+    }
+
+    /** Called on the loop, once it is open. */
+    SelectableChannel channel() {
+        return VertxInternals.selectableOf(Objects.requireNonNull(socket));
     }
 
     boolean everHeard() {

@@ -3,12 +3,14 @@ package dev.tollgate.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.impl.transports.TransportInternal;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.transport.Transport;
+import java.nio.channels.SelectableChannel;
 
 /** All that leans on Vert.x beyond its public API. Each names the test that fails if an upgrade changes it. */
 public final class VertxInternals {
@@ -54,6 +56,11 @@ public final class VertxInternals {
     /** See {@code ClientConnectionsTest}. */
     static Channel channelOf(HttpConnection connection) {
         return ((ConnectionBase) connection).channel();
+    }
+
+    /** See {@code WorkerLossTest}. */
+    static SelectableChannel selectableOf(NetSocket socket) {
+        return ((AbstractNioChannel) contextOf(socket).channel()).unsafe().ch();
     }
 
     static Transport transportOf(Doorway doorway) {

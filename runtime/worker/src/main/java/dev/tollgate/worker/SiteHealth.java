@@ -8,7 +8,10 @@ import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
+import dev.tollgate.transport.SocketPoll;
+import dev.tollgate.transport.SocketPoll.State;
 import dev.tollgate.transport.Tls;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +20,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's count of its site's healthy cores. It calls the roll of the workers, and any thread may ask it. */
-public final class SiteHealth {
+public final class SiteHealth implements AutoCloseable {
     private static final long ROLL_CALL_MS = 250;
     private static final long FRESH_MS = 1500;
     /** Shorter, so that a paused worker is known to be lost by the time that its last heartbeat is stale. */
@@ -28,11 +31,16 @@ public final class SiteHealth {
 
     private final Mesh<Note> mesh;
     private final Supplier<@Nullable Site> site;
+    private final SocketPoll sockets = new SocketPoll();
     private Map<String, Watch> byAddress = Map.of();
 
     private static final class Watch {
         @Nullable
         Connection<Note> connection;
+
+        /** A heartbeat counts only while the connection that brought it is open. */
+        @Nullable
+        Connection<Note> heardOn;
 
         long heardAtMs = LONG_AGO;
         long unansweredSinceMs = NEVER;
@@ -43,7 +51,7 @@ public final class SiteHealth {
     }
 
     /** {@code site} gives the site as it is now, or null while this node has not learnt of it. */
-    public SiteHealth(EventLoops loops, @Nullable Tls tls, Supplier<@Nullable Site> site) {
+    public SiteHealth(EventLoops loops, @Nullable Tls tls, Supplier<@Nullable Site> site) throws IOException {
         this.site = site;
         mesh = new Mesh<>(loops, tls, Note.class, (heartbeat, from) -> hear(from));
         loops.next().runOnContext(ignored -> loops.vertx().setPeriodic(ROLL_CALL_MS, timer -> callRoll()));
@@ -66,17 +74,24 @@ public final class SiteHealth {
     }
 
     /**
-     * {@link Long#MAX_VALUE} if no worker is lost. Empty while the agent cannot tell, just after its own start or pause:
-     * silence then delays a query, where a guess would admit it or refuse it for good.
+     * {@link Long#MAX_VALUE} if no worker is lost. It reflects every closed connection that this machine's kernel has
+     * seen, however late the event loops are. Empty while the agent cannot tell: just after its own start or pause, and
+     * while something from a worker is unread. Silence then delays a query, where a guess would admit it or refuse it
+     * for good.
      */
     public synchronized OptionalLong healthyMillicores() {
         long now = Monotonic.millis();
+        sockets.poll();
         long healthy = 0;
         boolean whole = true;
         int rank = 0;
         for (Watch watch : byAddress.values()) {
-            if (!watch.closed() && watch.heardAtMs > now - FRESH_MS) {
+            State state = watch.heardOn == null ? State.CLOSED : sockets.stateOf(watch.heardOn);
+            boolean fresh = watch.heardAtMs > now - FRESH_MS;
+            if (fresh && state == State.OPEN) {
                 healthy += share(rank);
+            } else if (fresh && state == State.UNREAD) {
+                return OptionalLong.empty();
             } else if (watch.closed() || watch.unansweredSinceMs <= now - PATIENCE_MS) {
                 whole = false;
             } else {
@@ -87,7 +102,13 @@ public final class SiteHealth {
         return OptionalLong.of(whole ? Long.MAX_VALUE : healthy);
     }
 
+    @Override
+    public synchronized void close() {
+        sockets.close();
+    }
+
     private synchronized void callRoll() {
+        sockets.poll();
         List<String> addresses = List.copyOf(byAddress.keySet());
         for (int rank = 0; rank < addresses.size(); rank++) {
             call(addresses.get(rank), share(rank));
@@ -97,7 +118,6 @@ public final class SiteHealth {
     private void call(String address, long millicores) {
         Watch watch = byAddress.getOrDefault(address, new Watch());
         if (watch.closed()) {
-            watch.heardAtMs = LONG_AGO;
             watch.unansweredSinceMs = LONG_AGO;
         }
         watch.unansweredSinceMs = Math.min(watch.unansweredSinceMs, Monotonic.millis());
@@ -108,6 +128,8 @@ public final class SiteHealth {
     private synchronized void hear(Connection<Note> from) {
         for (Watch watch : byAddress.values()) {
             if (from.equals(watch.connection)) {
+                sockets.add(from);
+                watch.heardOn = from;
                 watch.heardAtMs = Monotonic.millis();
                 watch.unansweredSinceMs = NEVER;
             }

@@ -16,6 +16,7 @@ import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
+import dev.tollgate.worker.HeldProbes;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -110,12 +111,13 @@ public final class Switchboard implements Agent.Network {
         repeat(() -> routes.forEach(CellRoute::sweep));
     }
 
-    /** Makes this process answer the probes for its site, with the healthy millicores of that moment, if known. */
+    /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
     public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
+        HeldProbes probes = new HeldProbes(loops.vertx(), healthyMillicores);
         long run = new SecureRandom().nextLong();
         Agent siteAgent = new Agent(
                 config.site(), this, () -> new ClockReading(run, Monotonic.micros(), System.currentTimeMillis()));
-        agent = message -> healthyMillicores.get().ifPresent(healthy -> siteAgent.receive(message, healthy));
+        agent = message -> probes.answer(healthy -> siteAgent.receive(message, healthy));
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {
