@@ -67,6 +67,12 @@ final class ImportCommand implements Callable<Integer> {
     Spelling.@Nullable DateOrder dateOrder;
 
     @Option(
+            names = "--quotes",
+            paramLabel = "enclose|text",
+            description = "Whether quotes in a CSV log enclose cells, or are text as in sacct's output.")
+    Spelling.@Nullable Quotes quotes;
+
+    @Option(
             names = "--zone",
             paramLabel = "ZONE",
             description = "The zone of times in CSV that name none, such as Europe/Berlin.")
@@ -86,7 +92,7 @@ final class ImportCommand implements Callable<Integer> {
                 "--out",
                 out,
                 Stream.of(catalog, topology, teams).filter(Objects::nonNull).toList());
-        Spelling spelling = new Spelling(encoding, decimal, dateOrder, zone);
+        Spelling spelling = new Spelling(encoding, decimal, dateOrder, zone, quotes);
         QueryMaker maker = new QueryMaker(
                 CatalogFile.read(catalog, spelling),
                 teams == null ? TeamsFile.NONE : TeamsFile.read(teams, spelling),

@@ -47,6 +47,7 @@ public final class CatalogFile {
         Sheet sheet = Sheet.open(
                 file,
                 spelling.encoding(),
+                null,
                 List.of(List.of(NAME), List.of(SITES), List.of(GB)),
                 List.of(SHARD, ALLOWED, DAYS, GB_PER_DAY, DAY_COLUMN, COPIES));
         checkResidencyIsRead(file, sheet);

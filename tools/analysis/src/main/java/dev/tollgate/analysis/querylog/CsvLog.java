@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class CsvLog {
     /** Slurm lists a job's steps too, and counts their time in the job's. */
     private static final Pattern STEP = Pattern.compile("(\\d+([_+]\\d+)?)\\.(batch|extern|interactive|\\d+)");
 
+    /** What Slurm writes for a start or an end that has not happened. */
+    private static final Set<String> NO_TIME = Set.of("None", "Unknown");
+
     private final Sheet sheet;
     private final Numbers numbers;
     private final Times times;
@@ -54,6 +58,9 @@ final class CsvLog {
         fileKey = "file" + fileNumber;
         List<Column> numeric = NUMBERS.stream().filter(sheet::has).toList();
         sheet.forEachRow(row -> {
+            if (!sheet.fitsHeader(row)) {
+                return;
+            }
             numeric.forEach(column -> numbers.learn(sheet.optional(row, column)));
             learnOfSteps(sheet.optional(row, ID));
             times.learn(sheet.optional(row, CREATED));
@@ -66,6 +73,7 @@ final class CsvLog {
         Sheet sheet = Sheet.open(
                 file,
                 spelling.encoding(),
+                spelling.quotes(),
                 List.of(
                         List.of(START, CREATED),
                         List.of(DURATION, DURATION_MS, END),
@@ -77,8 +85,9 @@ final class CsvLog {
         }
         CsvLog log = new CsvLog(sheet, spelling, fileNumber);
         sheet.forEachRow(row -> {
-            if (log.hasSteps && STEP.matcher(sheet.optional(row, ID)).matches()) {
-                trace.leaveOut("a step of a job");
+            String reason = sheet.fitsHeader(row) ? log.reasonToLeaveOut(row) : null;
+            if (reason != null) {
+                trace.leaveOut(reason);
             } else {
                 trace.add(file, row.line(), () -> log.query(row));
             }
@@ -92,6 +101,17 @@ final class CsvLog {
                 && (step.group(1).equals(lastId)
                         || Character.isLetter(step.group(3).charAt(0)));
         lastId = id;
+    }
+
+    private @Nullable String reasonToLeaveOut(Row row) {
+        if (hasSteps && STEP.matcher(sheet.optional(row, ID)).matches()) {
+            return "a step of a job";
+        }
+        if (NO_TIME.contains(sheet.optional(row, START))) {
+            return "never started";
+        }
+        boolean hasDuration = sheet.has(DURATION) || sheet.has(DURATION_MS);
+        return !hasDuration && NO_TIME.contains(sheet.optional(row, END)) ? "still running" : null;
     }
 
     private LoggedQuery query(Row row) {

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,8 +19,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +48,29 @@ final class Sheet {
         }
     }
 
-    record Row(long line, List<String> cells) {}
+    /**
+     * A row of the file.
+     *
+     * @param cells with plain spaces, none of them at the ends, and without the empty cells that end the row
+     * @param width how many cells were written, with the empty ones
+     */
+    record Row(long line, List<String> cells, int width) {
+        static Row of(long line, List<String> written) {
+            List<String> cells = new ArrayList<>(written.size());
+            written.forEach(cell -> cells.add(withPlainSpaces(cell).strip()));
+            while (!cells.isEmpty() && cells.get(cells.size() - 1).isEmpty()) {
+                cells.remove(cells.size() - 1);
+            }
+            return new Row(line, cells, written.size());
+        }
+    }
 
-    private final Path file;
-    private final @Nullable Charset encoding;
-    private final char separator;
+    private final Rows rows;
     private final Row header;
     private final Map<String, Integer> positions = new HashMap<>();
 
-    private Sheet(Path file, @Nullable Charset encoding, char separator, Row header, List<Column> columns) {
-        this.file = file;
-        this.encoding = encoding;
-        this.separator = separator;
+    private Sheet(Rows rows, Row header, List<Column> columns) {
+        this.rows = rows;
         this.header = header;
         List<String> words = header.cells().stream().map(Sheet::word).toList();
         for (Column column : columns) {
@@ -74,8 +82,17 @@ final class Sheet {
         }
     }
 
-    /** The header is the first line that has all the required columns. Of each list of them, one is enough. */
-    static Sheet open(Path file, @Nullable Charset encoding, List<List<Column>> required, List<Column> optional)
+    /**
+     * The header is the first line that has all the required columns. Of each list of them, one is enough.
+     *
+     * @param quotes null to learn it from the file
+     */
+    static Sheet open(
+            Path file,
+            @Nullable Charset encoding,
+            Spelling.@Nullable Quotes quotes,
+            List<List<Column>> required,
+            List<Column> optional)
             throws IOException {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new InvalidInputException("", file + " is not a plain file, and CSV is read twice. Save it as one.");
@@ -86,11 +103,18 @@ final class Sheet {
         try (BufferedReader text = TextFiles.open(file, encoding)) {
             String line = text.readLine();
             for (int number = 1; line != null && number <= MOST_TITLE_LINES; number++, line = text.readLine()) {
-                for (char separator : ",;\t|".toCharArray()) {
-                    Row header = new Row(number, headerCells(line, separator));
-                    Sheet sheet = new Sheet(file, encoding, separator, header, columns);
+                for (char separator : Dialect.SEPARATORS) {
+                    Dialect dialect = new Dialect(separator, quotes != Spelling.Quotes.TEXT);
+                    List<String> names = headerCells(line, dialect);
+                    Rows rows = new Rows(file, encoding, dialect, number);
+                    Row header = Row.of(number, names);
+                    Sheet sheet = new Sheet(rows, header, columns);
                     if (sheet.lacking(required).isEmpty()) {
-                        return sheet.withoutTwins();
+                        sheet.checkNoTwins();
+                        boolean headerIsQuoted = !names.equals(headerCells(line, dialect.unquoted()));
+                        return quotes != null || headerIsQuoted
+                                ? sheet
+                                : new Sheet(rows.withQuotingLearned(header.width()), header, columns);
                     }
                     if (sheet.positions.size() > (likeliest == null ? 0 : likeliest.positions.size())) {
                         likeliest = sheet;
@@ -98,7 +122,7 @@ final class Sheet {
                 }
             }
         } catch (CharacterCodingException fault) {
-            throw notText(file, encoding);
+            throw Rows.notText(file, encoding);
         }
         throw new InvalidInputException(
                 "",
@@ -113,29 +137,12 @@ final class Sheet {
     }
 
     void forEachRow(Consumer<Row> each) throws IOException {
-        long line = header.line() + 1;
-        try (BufferedReader text = TextFiles.open(file, encoding)) {
-            for (int skipped = 0; skipped < header.line(); skipped++) {
-                text.readLine();
+        rows.forEach((cells, line) -> {
+            Row row = Row.of(line, cells);
+            if (!row.cells().isEmpty() && !row.cells().equals(header.cells())) {
+                each.accept(row);
             }
-            CSVParser parser = CSVParser.parse(text, format(separator));
-            for (Iterator<CSVRecord> records = parser.iterator(); records.hasNext(); ) {
-                List<String> cells = cleaned(records.next());
-                if (!cells.isEmpty() && !cells.equals(header.cells())) {
-                    each.accept(new Row(line, cells));
-                }
-                line = header.line() + parser.getCurrentLineNumber() + 1;
-            }
-        } catch (UncheckedIOException fault) {
-            if (fault.getCause() instanceof CSVException) {
-                throw new InvalidInputException(
-                        "", "line " + line + " of " + file + " has a stray quote. Close it, or double it.");
-            }
-            if (fault.getCause() instanceof CharacterCodingException) {
-                throw notText(file, encoding);
-            }
-            throw fault.getCause();
-        }
+        });
     }
 
     boolean has(Column column) {
@@ -158,17 +165,29 @@ final class Sheet {
     }
 
     boolean hasCommasBetweenCells() {
-        return separator == ',';
+        return rows.dialect().separator() == ',';
     }
 
-    /** Cells past the header mean that a separator inside a value has shifted the rest. */
+    /** A row of another width than the header has had its cells shifted, by a separator or a line break inside a value. */
+    boolean fitsHeader(Row row) {
+        return !isTooWide(row) && (row.width() == header.width() || rows.dialect().allowsShortRows());
+    }
+
     void checkWidth(Row row) {
-        if (row.cells().size() > header.cells().size()) {
-            throw new InvalidInputException(
-                    "",
-                    "has " + row.cells().size() + " cells, and the header has "
-                            + header.cells().size() + ". Put quotes around a value that holds the separator.");
+        if (fitsHeader(row)) {
+            return;
         }
+        String cure;
+        if (!isTooWide(row)) {
+            cure = "Give it every cell, and take line breaks out of its values.";
+        } else if (rows.dialect().quoted() && !rows.dialect().isOftenUnquoted()) {
+            cure = "Put quotes around a value that holds the separator, or remove a separator that is left over.";
+        } else {
+            cure = "Take the separator out of its values, or export the file with one that no value holds.";
+        }
+        int headerWidth = row.cells().size() > header.cells().size() ? header.cells().size() : header.width();
+        throw new InvalidInputException(
+                "", "has " + row.width() + " cells, and the header has " + headerWidth + ". " + cure);
     }
 
     /** Empty if there is no value. */
@@ -202,18 +221,21 @@ final class Sheet {
                 .toList();
     }
 
-    private Sheet withoutTwins() {
+    private boolean isTooWide(Row row) {
+        return row.width() > header.width() || row.cells().size() > header.cells().size();
+    }
+
+    private void checkNoTwins() {
         List<String> words = header.cells().stream().map(Sheet::word).toList();
         positions.forEach((column, position) -> {
             int last = words.lastIndexOf(words.get(position));
             if (last != position) {
                 throw new InvalidInputException(
                         column,
-                        "is in two columns of " + file + ", '" + header.cells().get(position) + "' and '"
+                        "is in two columns of " + rows.file() + ", '" + header.cells().get(position) + "' and '"
                                 + header.cells().get(last) + "'. Remove or rename one.");
             }
         });
-        return this;
     }
 
     private static String describe(List<List<Column>> required) {
@@ -222,39 +244,12 @@ final class Sheet {
                 .collect(Collectors.joining("; "));
     }
 
-    private static InvalidInputException notText(Path file, @Nullable Charset encoding) {
-        return new InvalidInputException(
-                "",
-                file + " is not " + (encoding == null ? "Unicode" : encoding)
-                        + " text. Save it as CSV UTF-8, or give import an encoding, such as --encoding windows-1252.");
-    }
-
-    private static List<String> headerCells(String line, char separator) throws IOException {
-        try (CSVParser parser = CSVParser.parse(line, format(separator))) {
-            return parser.stream().findFirst().map(Sheet::cleaned).orElse(List.of());
-        } catch (UncheckedIOException notWithThisSeparator) {
+    private static List<String> headerCells(String line, Dialect dialect) throws IOException {
+        try (CSVParser parser = CSVParser.parse(line, dialect.format())) {
+            return parser.stream().findFirst().map(CSVRecord::toList).orElse(List.of());
+        } catch (UncheckedIOException notInThisDialect) {
             return List.of();
         }
-    }
-
-    private static CSVFormat format(char separator) {
-        return CSVFormat.RFC4180
-                .builder()
-                .setDelimiter(separator)
-                .setIgnoreSurroundingSpaces(true)
-                .get();
-    }
-
-    /** With plain spaces, none of them at the ends, and without the empty cells that end the row. */
-    private static List<String> cleaned(CSVRecord record) {
-        List<String> cells = new ArrayList<>(record.size());
-        for (String cell : record.values()) {
-            cells.add(withPlainSpaces(cell).strip());
-        }
-        while (!cells.isEmpty() && cells.get(cells.size() - 1).isEmpty()) {
-            cells.remove(cells.size() - 1);
-        }
-        return cells;
     }
 
     private static String withPlainSpaces(String cell) {

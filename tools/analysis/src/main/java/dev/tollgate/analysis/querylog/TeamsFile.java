@@ -36,7 +36,7 @@ public final class TeamsFile {
                             .forEach(user -> all.add(user, team)));
             return all;
         }
-        Sheet sheet = Sheet.open(file, spelling.encoding(), List.of(List.of(USER), List.of(TEAM)), List.of());
+        Sheet sheet = Sheet.open(file, spelling.encoding(), null, List.of(List.of(USER), List.of(TEAM)), List.of());
         sheet.forEachRow(row -> {
             try {
                 sheet.checkWidth(row);

@@ -17,12 +17,16 @@ import java.util.TreeMap;
 record Imported(List<TraceLine> trace, List<String> faults, List<String> notes, Map<String, Long> leftOut)
         implements TraceImport.Listener {
     static Imported of(Path log, Catalog catalog, TeamsFile teams, Path folder) throws IOException {
+        return of(log, Spelling.LEARNED, catalog, teams, folder);
+    }
+
+    static Imported of(Path log, Spelling spelling, Catalog catalog, TeamsFile teams, Path folder) throws IOException {
         Imported result = new Imported(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
         Path trace = folder.resolve("imported.jsonl");
         try (TraceImport all =
                         new TraceImport(new QueryMaker(catalog, teams, "fra", true, 0), null, result, folder, 4000);
                 OutputStream out = Files.newOutputStream(trace)) {
-            all.read(log, Spelling.LEARNED);
+            all.read(log, spelling);
             all.finish();
             all.writeTo(out);
             result.leftOut.putAll(all.leftOut());

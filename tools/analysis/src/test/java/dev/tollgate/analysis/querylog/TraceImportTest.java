@@ -138,7 +138,7 @@ class TraceImportTest {
                 .singleElement()
                 .asString()
                 .contains("--date-order");
-        Times times = new Times(new Spelling(null, null, Spelling.DateOrder.YMD, ZoneOffset.UTC));
+        Times times = new Times(new Spelling(null, null, Spelling.DateOrder.YMD, ZoneOffset.UTC, null));
         assertThat(times.instant("start", "26/03/17 23:59")).isEqualTo("2026-03-17T23:59:00Z");
     }
 
