@@ -69,6 +69,11 @@ before(async () => {
     ),
     write("budget", [{ name: MARKUP, max_cores: 500, max_daily_usd: 0.12 }], plain),
     write(
+      "monthly-budget",
+      [{ name: MARKUP, max_monthly_usd: 1 }],
+      steady(25, () => ({})).map((line, hour) => JSON.stringify({ ...JSON.parse(line), at_s: 3600 * hour })),
+    ),
+    write(
       "guarantee",
       [{ name: "idle", guaranteed_cores: { [NEAR]: 24 } }],
       steady(60, () => ({ runs: 3 })),
@@ -137,6 +142,25 @@ test("names a spent budget, in dollars, and raises only that", async () => {
   assert.match(await page.innerText("#reasons li b"), /^100%: Its tenant's budget/);
   assert.match(await page.innerText("#enlarge"), /daily budget of .*\s+48\s+\$0\.12/);
   assert.match(await page.innerText("#changes li"), /^Raise the max_daily_usd .* from 0\.12 to /);
+});
+
+test("keeps a month's bill to a budget that the trace does not spend", async () => {
+  const page = await open("monthly-budget");
+  assert.match(await page.innerText("#answer"), /8\d(\.\d)?%\s+of queries refused.*\$1\.00\s+for transfers a month/s);
+  assert.match(await page.innerText("#reasons"), /monthly budget of .* runs out: it is \$1\.00/);
+  assert.match(
+    await page.innerText("#changes li"),
+    /^Raise the max_monthly_usd .*\s+Refusals go from 8\d(\.\d)?% to 0%/,
+  );
+});
+
+test("gives a sentence in place of each chart that would be empty", async () => {
+  const [admitted, refused] = [await open("what-if"), await open("quota")];
+  assert.match(await refused.innerText("#plots"), /bill so far\s+\$0 throughout/);
+  assert.equal(await refused.locator("#plots svg").count(), 3);
+  assert.equal(await refused.locator("#maps canvas").count(), 0);
+  assert.equal(await admitted.locator("#plots svg").count(), 6);
+  assert.equal(await admitted.innerText("#worth h2"), "Refusals against the bill");
 });
 
 test("blames idle guaranteed cores, not the site", async () => {

@@ -3,6 +3,8 @@ package dev.tollgate.cli;
 import static dev.tollgate.cli.Wording.number;
 
 import dev.tollgate.analysis.advice.Copying;
+import dev.tollgate.analysis.billing.Bills;
+import dev.tollgate.analysis.billing.Totals;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.analysis.report.Comparison;
@@ -45,8 +47,17 @@ final class WhatIfCommand implements Callable<Integer> {
     private static final Pattern LINK = Pattern.compile("([^,>]+)[,>]([^,>]+)");
     private static final Pattern COPY = Pattern.compile("(.+)=([^=:]+):(\\d{1,6})");
 
-    /** The upkeep is that of the catalog's copies. */
-    record Side(ReplaySummary summary, double upkeepUsdPerDay, long admittedAfterEnd) {}
+    /**
+     * One estate's results.
+     *
+     * @param upkeepUsdPerDay that of the catalog's copies
+     * @param month null if the trace says too little of one
+     */
+    record Side(
+            ReplaySummary summary,
+            double upkeepUsdPerDay,
+            long admittedAfterEnd,
+            @Nullable Totals month) {}
 
     record Result(
             Side asItIs,
@@ -131,8 +142,12 @@ final class WhatIfCommand implements Callable<Integer> {
         Map<String, ReportScenario> scenarios = new LinkedHashMap<>(Map.of("edited", after));
         scenarios.put(AS_IT_IS, before);
         List<Recording.Run> runs = comparison.record(scenarios, ReplayObserver.NONE);
+        Double perMonth = comparison.tracesPerMonth(runs);
         Result result = new Result(
-                side(runs.get(1)), side(runs.get(0)), comparison.periods().spanS(), comparison.tracesPerMonth(runs));
+                side(runs.get(1), comparison, perMonth),
+                side(runs.get(0), comparison, perMonth),
+                comparison.periods().spanS(),
+                perMonth);
         (json ? List.of(Json.text(result)) : describe(result)).forEach(System.out::println);
         if (report != null) {
             String title = String.valueOf(trace.getFileName());
@@ -203,12 +218,14 @@ final class WhatIfCommand implements Callable<Integer> {
         return parts;
     }
 
-    private static Side side(Recording.Run run) {
-        return new Side(run.summary(), run.upkeepUsdPerDay(), run.admittedAfterEnd());
+    private static Side side(Recording.Run run, Comparison comparison, @Nullable Double tracesPerMonth) {
+        Totals month = tracesPerMonth == null ? null : comparison.totals(run, tracesPerMonth);
+        return new Side(run.summary(), run.upkeepUsdPerDay(), run.admittedAfterEnd(), month);
     }
 
     private static double billOf(Side side, Result result) {
-        return side.summary().usd() + result.spanS() / 86_400 * side.upkeepUsdPerDay();
+        return Bills.overTrace(side.summary(), result.spanS(), side.upkeepUsdPerDay())
+                .usd();
     }
 
     private static List<String> describe(Result result) {
@@ -225,13 +242,22 @@ final class WhatIfCommand implements Callable<Integer> {
                         side -> side.summary().reasons().getOrDefault(reason, 0L)));
         row(table, result, "work admitted, %", side -> side.summary().workPercent());
         row(table, result, "bill for the trace, $", side -> billOf(side, result));
-        Double perMonth = result.tracesPerMonth();
-        if (perMonth != null) {
-            row(
-                    table,
-                    result,
-                    "bill a month, $",
-                    side -> perMonth * side.summary().usd() + 30 * side.upkeepUsdPerDay());
+        Totals before = result.asItIs().month();
+        Totals after = result.edited().month();
+        if (before != null && after != null) {
+            row(table, "bill a month, $", before.usd(), after.usd());
+            if (!before.overruns().isEmpty() || !after.overruns().isEmpty()) {
+                row(
+                        table,
+                        "  budgets that run out",
+                        before.overruns().size(),
+                        after.overruns().size());
+                row(
+                        table,
+                        "  then refused, % of queries",
+                        before.refusedQueriesPercent(),
+                        after.refusedQueriesPercent());
+            }
         }
         row(table, result, "queries delayed over 2 s", side -> side.summary().delayed());
         row(table, result, "  their mean wait, s", side -> side.summary().meanDelayS());
@@ -246,8 +272,10 @@ final class WhatIfCommand implements Callable<Integer> {
     }
 
     private static void row(TextTable table, Result result, String name, ToDoubleFunction<Side> figure) {
-        double before = figure.applyAsDouble(result.asItIs());
-        double after = figure.applyAsDouble(result.edited());
+        row(table, name, figure.applyAsDouble(result.asItIs()), figure.applyAsDouble(result.edited()));
+    }
+
+    private static void row(TextTable table, String name, double before, double after) {
         table.row(name, number(before), number(after), (after > before ? "+" : "") + number(after - before));
     }
 }

@@ -142,6 +142,44 @@ class TrueFiguresTest {
     }
 
     @Test
+    void aRecommendationsMonthlyBillIsThatOfWhatIfOnATraceTooLongForAdviceToReplayWhole() throws IOException {
+        // One query keeps the estate busy throughout. Every other hour brings a transfer that is too large for b.
+        String large = TRANSFER.replace("\"cores\": 1", "\"cores\": 105");
+        String lasting = line(0, 0, WHOLE_SITE.replace("100", "1")).replace("_s\": 10", "_s\": 86000");
+        write(
+                "",
+                32,
+                hour -> hour % 23 == 0
+                        ? lasting.replace("q0", "q" + hour).replace("\"at_s\": 0", "\"at_s\": " + 3600 * hour)
+                        : line(hour, 3600 * hour, hour % 2 == 0 ? large : TRANSFER));
+        JsonNode change =
+                report("replay", "--compare=tollgate", "--today=tollgate").at("/changes/best/0");
+        assertThat(change.get("description").asText()).isEqualTo("Enlarge the site b from 10 to 11 servers");
+        assertThat(change.at("/trial/summary/admitted").asInt()).isEqualTo(32);
+        assertThat(change.at("/trial/totals"))
+                .isEqualTo(whatIf("--servers=b=11").at("/totals/0"));
+    }
+
+    @Test
+    void aMonthsBillKeepsToABudgetThatTheTraceDoesNotSpend() throws IOException {
+        write("{name: etl, max_monthly_usd: 100}", 48, index -> line(index, 1800 * index, TRANSFER));
+        JsonNode report = report("replay", "--compare=tollgate", "--today=tollgate");
+        double wantedUsd = 48 * report.get("traces_per_month").asDouble();
+        assertThat(report.at("/runs/0/summary/admitted").asInt()).isEqualTo(48);
+        assertThat(report.at("/totals/0/usd").asDouble()).isCloseTo(100, within(1e-6));
+        assertThat(report.at("/totals/0/refused_queries_percent").asDouble())
+                .isCloseTo(100 * (1 - 100 / wantedUsd), within(1e-6));
+        JsonNode cure = report.at("/changes/best/0");
+        assertThat(cure.get("description").asText()).startsWith("Raise the max_monthly_usd of the tenant etl");
+        assertThat(cure.at("/trial/totals/usd").asDouble()).isCloseTo(wantedUsd, within(1e-6));
+        assertThat(cure.at("/trial/totals/refused_percent").asDouble()).isZero();
+        assertThat(advise(catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 1}"))
+                        .at("/today/usd_per_month")
+                        .asDouble())
+                .isEqualTo(100);
+    }
+
+    @Test
     void adviceTakesTwoNightsForTwoDays() throws IOException {
         write("", 20, index -> line(index, index / 10 * DAY_S + index % 10 * 20, TRANSFER));
         // The copy would save $10 a night, and cost $14.

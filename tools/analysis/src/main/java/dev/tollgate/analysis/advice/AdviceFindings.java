@@ -1,6 +1,10 @@
 package dev.tollgate.analysis.advice;
 
+import static dev.tollgate.analysis.billing.Bills.MONTH_DAYS;
+
 import dev.tollgate.analysis.advice.Selection.Chosen;
+import dev.tollgate.analysis.billing.Bills;
+import dev.tollgate.analysis.billing.Totals;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
 import dev.tollgate.model.Input;
@@ -19,7 +23,6 @@ import java.util.stream.Stream;
 /** Writes up the chosen copies and their trials as {@link Advice}. */
 record AdviceFindings(
         Graph graph, Catalog catalog, List<TraceLine> trace, double spanS, double usdWeight, double diskGb) {
-    private static final double MONTH_DAYS = 30;
     private static final MathContext DIGITS = new MathContext(4);
     private static final int NAMES_SHOWN = 5;
 
@@ -62,7 +65,7 @@ record AdviceFindings(
     boolean isWorse(CopiesTrial trial, CopiesTrial today) {
         boolean upkeepIsKnown = catalog.copies().stream()
                 .noneMatch(copy -> copy.route().isEmpty() && Copying.gbPerDay(catalog, copy) > 0);
-        return loss(trial) > loss(today) && (upkeepIsKnown || trial.refusedValue > today.refusedValue);
+        return loss(trial) > loss(today) && (upkeepIsKnown || refusedValue(trial) > refusedValue(today));
     }
 
     static boolean fits(Catalog tables, double diskGb) {
@@ -130,8 +133,8 @@ record AdviceFindings(
         double fillGb = Math.max(0, copy.days() - Copying.daysAt(catalog, copy.table(), copy.site())) * gbPerDay;
         return new Advice.Effect(
                 rounded(100 * share),
-                rounded(share * perDay(today.refusedValue - predicted.refusedValue)),
-                rounded(share * MONTH_DAYS * perDay(today.summary.usd() - predicted.summary.usd())),
+                rounded(share * perDay(refusedValue(today) - refusedValue(predicted))),
+                rounded(share * (month(today).usd() - month(predicted).usd())),
                 rounded(perDay(fitted.gbRead(copy.table(), copy.site()))),
                 copy.days() * gbPerDay,
                 rounded(Copying.gbps(gbPerDay)),
@@ -142,11 +145,12 @@ record AdviceFindings(
     }
 
     private Advice.Outcome outcome(CopiesTrial trial) {
+        Totals month = month(trial);
         return new Advice.Outcome(
-                rounded(trial.summary.refusedPercent()),
-                rounded(trial.summary.refusedQueriesPercent()),
-                rounded(trial.summary.workPercent()),
-                rounded(MONTH_DAYS * usdPerDay(trial)),
+                rounded(month.refusedPercent()),
+                rounded(month.refusedQueriesPercent()),
+                rounded(month.workPercent()),
+                rounded(month.usd() + MONTH_DAYS * trial.upkeepUsdPerDay),
                 rounded(MONTH_DAYS * trial.upkeepUsdPerDay));
     }
 
@@ -197,11 +201,20 @@ record AdviceFindings(
     }
 
     private double loss(CopiesTrial trial) {
-        return perDay(trial.refusedValue) + usdWeight * usdPerDay(trial);
+        return perDay(refusedValue(trial)) + usdWeight * (month(trial).usd() / MONTH_DAYS + trial.upkeepUsdPerDay);
     }
 
-    private double usdPerDay(CopiesTrial trial) {
-        return perDay(trial.summary.usd()) + trial.upkeepUsdPerDay;
+    /** With the value that budgets would refuse later in the month. */
+    private double refusedValue(CopiesTrial trial) {
+        return trial.refusedValue
+                + month(trial).overruns().stream()
+                        .mapToDouble(Totals.Overrun::refusedValue)
+                        .sum();
+    }
+
+    /** Without the upkeep of the copies. */
+    private Totals month(CopiesTrial trial) {
+        return trial.bills.overMonth(trial.summary, Bills.MONTH_S / spanS, 0);
     }
 
     private double perDay(double amount) {

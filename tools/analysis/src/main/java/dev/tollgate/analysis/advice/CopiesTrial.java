@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.advice;
 
+import dev.tollgate.analysis.billing.Bills;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Decision;
@@ -24,6 +25,7 @@ final class CopiesTrial implements ReplayObserver {
     final PriceHistory prices;
     final ReplaySummary summary;
     final double upkeepUsdPerDay;
+    final Bills bills;
     double refusedValue;
 
     private final Set<String> refused = new HashSet<>();
@@ -32,6 +34,7 @@ final class CopiesTrial implements ReplayObserver {
     /** The trace is cut into equal parts, each of which meets the copies of its own catalog, and the last one's feeds. */
     CopiesTrial(Topology topology, List<TraceLine> trace, ReplayOptions options, List<Catalog> catalogs) {
         Estate estate = Estate.of(topology);
+        bills = new Bills(estate);
         prices = new PriceHistory(
                 estate, trace.get(trace.size() - 1).atS() - trace.get(0).atS());
         Iterable<TraceLine> lines = () -> IntStream.range(0, trace.size())
@@ -55,6 +58,7 @@ final class CopiesTrial implements ReplayObserver {
 
     @Override
     public void decided(TraceLine line, Decision decision, double atS) {
+        bills.add(line, decision);
         if (decision instanceof Decision.Rejection) {
             refused.add(decision.id());
             refusedValue += line.query().value();

@@ -42,7 +42,8 @@ record Dialect(char separator, boolean quoted) {
         if (isOftenUnquoted() && cells.stream().anyMatch(cell -> cell.indexOf(separator) >= 0)) {
             return true;
         }
-        List<String> lines = String.join(String.valueOf(separator), cells).lines().toList();
+        List<String> lines =
+                String.join(String.valueOf(separator), cells).lines().toList();
         return lines.size() > 1
                 && width(lines.get(0)) >= headerWidth
                 && width(lines.get(lines.size() - 1)) >= headerWidth;

@@ -170,7 +170,8 @@ final class Sheet {
 
     /** A row of another width than the header has had its cells shifted, by a separator or a line break inside a value. */
     boolean fitsHeader(Row row) {
-        return !isTooWide(row) && (row.width() == header.width() || rows.dialect().allowsShortRows());
+        return !isTooWide(row)
+                && (row.width() == header.width() || rows.dialect().allowsShortRows());
     }
 
     void checkWidth(Row row) {
@@ -185,7 +186,8 @@ final class Sheet {
         } else {
             cure = "Take the separator out of its values, or export the file with one that no value holds.";
         }
-        int headerWidth = row.cells().size() > header.cells().size() ? header.cells().size() : header.width();
+        int headerWidth =
+                row.cells().size() > header.cells().size() ? header.cells().size() : header.width();
         throw new InvalidInputException(
                 "", "has " + row.width() + " cells, and the header has " + headerWidth + ". " + cure);
     }
@@ -222,7 +224,8 @@ final class Sheet {
     }
 
     private boolean isTooWide(Row row) {
-        return row.width() > header.width() || row.cells().size() > header.cells().size();
+        return row.width() > header.width()
+                || row.cells().size() > header.cells().size();
     }
 
     private void checkNoTwins() {
@@ -232,7 +235,8 @@ final class Sheet {
             if (last != position) {
                 throw new InvalidInputException(
                         column,
-                        "is in two columns of " + rows.file() + ", '" + header.cells().get(position) + "' and '"
+                        "is in two columns of " + rows.file() + ", '"
+                                + header.cells().get(position) + "' and '"
                                 + header.cells().get(last) + "'. Remove or rename one.");
             }
         });

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.advice.Advice;
 import dev.tollgate.analysis.advice.Arrivals;
-import dev.tollgate.analysis.advice.Excerpt;
+import dev.tollgate.analysis.billing.Bills;
+import dev.tollgate.analysis.billing.Totals;
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Comparison {
     /** One query's bill, or one gap between arrivals, that is more of the whole than this says too much about it. */
     private static final double MOST_OF_ONE = 0.1;
-
-    private static final double MONTH_S = 30 * 86_400;
 
     private static final List<Double> ADMISSION_USD = List.of(0.1, 1.0, 10.0, 100.0, 1000.0);
 
@@ -53,7 +52,7 @@ public final class Comparison {
     }
 
     /**
-     * Replays changes to the first run's scenario, to find those that help it most. Of a long trace it uses slices.
+     * Replays changes to the first run's scenario, to find those that help it most. Each is replayed as {@link #record} would.
      *
      * @param priced whether its policy heeds {@code admission_usd}
      */
@@ -65,11 +64,8 @@ public final class Comparison {
             @Nullable String baseline,
             @Nullable Bound bound) {
         Recording.Run now = runs.get(0);
-        Excerpt excerpt = new Excerpt(Estate.of(subject.topology()));
-        trace.forEach(excerpt::add);
-        List<TraceLine> slices = excerpt.lines();
-        boolean whole = slices.size() == trace.size();
-        Remedies remedies = new Remedies(subject, now, periods.spanS());
+        Double tracesPerMonth = tracesPerMonth(runs);
+        Remedies remedies = new Remedies(subject, now, totals(now, tracesPerMonth), periods.spanS(), tracesPerMonth);
         Map<Double, Remedy> settings = new TreeMap<>();
         for (double usd : priced ? ADMISSION_USD : List.<Double>of()) {
             settings.put(
@@ -78,30 +74,32 @@ public final class Comparison {
                             "admission_usd: " + usd,
                             old -> old.withTopology(old.topology().withAdmissionUsd(usd))));
         }
-        Remedy control = new Remedy("no change, on slices of the trace", old -> old);
         List<Remedy> all = new ArrayList<>(remedies.toTry());
         all.addAll(settings.values());
-        all.addAll(whole ? List.of() : List.of(control));
-        Map<Remedy, ReplaySummary> results = all.parallelStream()
-                .collect(Collectors.toMap(
-                        change -> change,
-                        change -> replay(
-                                change.description(),
-                                change.edit().apply(subject),
-                                whole ? trace : slices,
-                                ReplayObserver.NONE)));
-        Function<Remedy, ReplaySummary> after = change -> requireNonNull(results.get(change));
-        Report.Trial trial = whole
-                ? new Report.Trial(now.summary(), 1)
-                : new Report.Trial(after.apply(control), excerpt.spanS() / Math.max(1, periods.spanS()));
+        // A slice of a trace has other bursts and other large transfers than the whole, so its bill can differ in sign.
+        Map<Remedy, Report.Trial> trials = all.parallelStream().collect(Collectors.toMap(change -> change, change -> {
+            Recording.Run run = record(change.description(), change.edit().apply(subject), ReplayObserver.NONE);
+            return new Report.Trial(run.summary(), totals(run, tracesPerMonth));
+        }));
+        Function<Remedy, Report.Trial> after = change -> requireNonNull(trials.get(change));
         Report.Changes changes = new Report.Changes(
-                remedies.best(trial.summary(), after),
+                remedies.best(after),
                 remedies.toTry().stream().map(Remedy::description).toList(),
                 remedies.tooShortForWait());
         List<Report.Setting> tradeOff = settings.entrySet().stream()
-                .map(setting -> new Report.Setting(setting.getKey(), after.apply(setting.getValue())))
+                .map(setting -> new Report.Setting(
+                        setting.getKey(), after.apply(setting.getValue()).totals()))
                 .toList();
-        return new Report(title, periods, tracesPerMonth(runs), runs, baseline, trial, changes, tradeOff, bound);
+        List<Totals> totals =
+                runs.stream().map(run -> totals(run, tracesPerMonth)).toList();
+        return new Report(title, periods, tracesPerMonth, runs, totals, baseline, changes, tradeOff, bound);
+    }
+
+    /** Those of a month, or of the trace if {@code tracesPerMonth} is null. */
+    public Totals totals(Recording.Run run, @Nullable Double tracesPerMonth) {
+        return tracesPerMonth == null
+                ? Bills.overTrace(run.summary(), periods.spanS(), run.upkeepUsdPerDay())
+                : run.bills().overMonth(run.summary(), tracesPerMonth, run.upkeepUsdPerDay());
     }
 
     /**
@@ -117,7 +115,7 @@ public final class Comparison {
                 || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
             return null;
         }
-        return MONTH_S / (periods.spanS() + arrivals.missingPauseS());
+        return Bills.MONTH_S / (periods.spanS() + arrivals.missingPauseS());
     }
 
     public Periods periods() {
@@ -126,12 +124,8 @@ public final class Comparison {
 
     private Recording.Run record(String name, ReportScenario scenario, ReplayObserver also) {
         Recording recording = new Recording(Estate.of(scenario.topology()), periods, also);
-        return recording.finish(name, replay(name, scenario, trace, recording), scenario.upkeepUsdPerDay());
-    }
-
-    private ReplaySummary replay(String name, ReportScenario scenario, List<TraceLine> lines, ReplayObserver observer) {
-        ReplaySummary summary = scenario.replay(lines, observer);
+        ReplaySummary summary = scenario.replay(trace, recording);
         progress.accept("%.3f%% of the value refused: %s".formatted(summary.refusedPercent(), name));
-        return summary;
+        return recording.finish(name, summary, scenario.upkeepUsdPerDay());
     }
 }

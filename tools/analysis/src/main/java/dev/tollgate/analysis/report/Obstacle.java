@@ -1,12 +1,14 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.analysis.billing.Totals;
+import dev.tollgate.model.BillingPeriod;
 import java.util.Map;
 
 /**
  * Something that stood in the way of queries. Amounts are in cores, Gbit/s or dollars.
  *
  * @param name a site, a tenant, or {@code a<>b} for both directions of a link
- * @param blame the refused value. A rejection shares it equally among the resources that it names.
+ * @param blame the refused value. A rejection shares it among the resources that it names.
  * @param needed the most that a query asked of it and could never have had, or else 0
  * @param wanted the size at which all that it refused would have fitted beside all that it held
  * @param contended whether it refused a query that would have fitted alone
@@ -23,6 +25,37 @@ record Obstacle(
         boolean contended,
         Map<String, Double> peakUse) {
     static final String BOTH_WAYS = "<>";
+
+    static Obstacle of(Totals.Overrun overrun) {
+        return new Obstacle(
+                overrun.period() == BillingPeriod.DAY ? Kind.DAILY_BUDGET : Kind.MONTHLY_BUDGET,
+                overrun.tenant(),
+                overrun.budgetUsd(),
+                0,
+                overrun.refusedValue(),
+                0,
+                overrun.wantedUsd(),
+                true,
+                Map.of());
+    }
+
+    Obstacle wanting(double size) {
+        return new Obstacle(kind, name, capacity, refused, blame, needed, size, contended, peakUse);
+    }
+
+    /** With the further refusals of the same obstacle. */
+    Obstacle plus(Obstacle more) {
+        return new Obstacle(
+                kind,
+                name,
+                capacity,
+                refused + more.refused,
+                blame + more.blame,
+                Math.max(needed, more.needed),
+                Math.max(wanted, more.wanted),
+                contended || more.contended,
+                peakUse);
+    }
 
     enum Kind {
         SITE(1e3),

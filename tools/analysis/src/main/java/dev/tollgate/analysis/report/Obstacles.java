@@ -88,16 +88,17 @@ final class Obstacles {
         Query query = line.query();
         Set<Key> named = new HashSet<>();
         Kind worst = null;
+        List<Resource> resources =
+                rejection.blockedBy().stream().map(this::resource).toList();
         for (Decision.Blocker blocker : rejection.blockedBy()) {
-            Resource resource = estate.resource(estate.resourceIndex(blocker.resource()));
-            resource = resource.isPool() ? estate.resource(estate.compute(resource.from())) : resource;
+            Resource resource = resource(blocker);
             Kind kind = wantsIdleGuarantees(query, resource, blocker, atS) ? Kind.GUARANTEES : kind(resource);
             worst = worst == null ? kind : worst;
             Key key = new Key(kind, name(resource));
             Tally tally = tallies.computeIfAbsent(key, unused -> new Tally());
             tally.resources.add(resource);
             tally.refused += named.add(key) ? 1 : 0;
-            tally.blame += query.value() / rejection.blockedBy().size();
+            tally.blame += query.value() * shareOfBlame(resource, resources);
             // One that is only full, and could relieve another, is said to lack a single unit.
             boolean tooSmall = !rejection.retryable() && blocker.needed() > blocker.free() + 1;
             tally.needed = Math.max(tally.needed, tooSmall ? blocker.needed() : 0);
@@ -110,6 +111,22 @@ final class Obstacles {
         if (rejection.retryable()) {
             shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
         }
+    }
+
+    private Resource resource(Decision.Blocker blocker) {
+        Resource resource = estate.resource(estate.resourceIndex(blocker.resource()));
+        return resource.isPool() ? estate.resource(estate.compute(resource.from())) : resource;
+    }
+
+    /**
+     * A rejection at a full site also names each link that could have carried the work away. Equal shares would blame
+     * those links many times as much as the site, so all the links have one share between them.
+     */
+    private static double shareOfBlame(Resource resource, List<Resource> named) {
+        long links =
+                named.stream().filter(one -> one.kind() == Resource.Kind.LINK).count();
+        long shares = named.size() - links + Math.min(1, links);
+        return 1.0 / shares / (resource.kind() == Resource.Kind.LINK ? links : 1);
     }
 
     /** Whether the site had the room, and other tenants' unused guarantees made it too scarce or too dear. */

@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.report;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.tollgate.analysis.billing.Bills;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
@@ -49,6 +51,7 @@ public final class Recording implements ReplayObserver {
     public record Run(
             String name,
             ReplaySummary summary,
+            @JsonIgnore Bills bills,
             double upkeepUsdPerDay,
             double largestUsd,
             double chance,
@@ -67,6 +70,7 @@ public final class Recording implements ReplayObserver {
     private final Map<Integer, Count> bySize = new TreeMap<>();
     private final Map<String, Count> byTenant = new TreeMap<>();
     private final Obstacles obstacles;
+    private final Bills bills;
     private final ReplayObserver also;
     private final Fills fills;
     private final double[][] priceSums;
@@ -84,6 +88,7 @@ public final class Recording implements ReplayObserver {
         byPeriod = new Count[periods.count()];
         Arrays.fill(byPeriod, Count.NONE);
         obstacles = new Obstacles(estate, periods.originS());
+        bills = new Bills(estate);
         fills = new Fills(estate, periods);
         priceSums = new double[estate.resourceCount()][periods.count()];
         samples = new int[periods.count()];
@@ -98,6 +103,7 @@ public final class Recording implements ReplayObserver {
     public void decided(TraceLine line, Decision decision, double atS) {
         also.decided(line, decision, atS);
         obstacles.add(line, decision, atS);
+        bills.add(line, decision);
         if (decision instanceof Decision.Admission admission) {
             admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
             fills.admitted(admission.placement(), atS, atS + line.runsS());
@@ -143,6 +149,7 @@ public final class Recording implements ReplayObserver {
         return new Run(
                 name,
                 summary,
+                bills,
                 upkeepUsdPerDay,
                 largestUsd,
                 refusedValue == 0 ? 0 : Math.sqrt(refusedValueSquares) / refusedValue,

@@ -1,16 +1,19 @@
 package dev.tollgate.analysis.report;
 
-import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.analysis.billing.Totals;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Which changes to try on a run, and which of them to recommend. */
 final class Remedies {
     private static final int OBSTACLES_TRIED = 6;
-    private static final double LEAST_BLAME_SHARE = 0.1;
+    private static final double LEAST_BLAME_SHARE = 0.05;
     private static final int SHOWN = 3;
 
     /** A change that should not matter moves even many refusals by up to this share. */
@@ -22,39 +25,45 @@ final class Remedies {
     /** A queue needs several times its wait to settle. */
     private static final double LEAST_SPAN_FOR_WAIT_S = 10 * Remedy.WAIT_S;
 
-    /** For each obstacle, the smallest change first. */
-    private final List<List<Remedy>> singles = new ArrayList<>();
+    /** Sizes of one change, the smallest first, and the kind of obstacle that it is aimed at. */
+    private record Sizes(Obstacle.@Nullable Kind obstacle, List<Remedy> remedies) {}
+
+    private final List<Sizes> singles = new ArrayList<>();
 
     /** For obstacles that hide each other, such as a site and the link to it. */
     private final List<Remedy> together;
 
     private final boolean tooShortForWait;
+    private final double refusedPercent;
     private final double leastGain;
 
-    Remedies(ReportScenario now, Recording.Run run, double spanS) {
-        run.obstacles().stream()
-                .filter(obstacle -> obstacle.blame()
-                        >= LEAST_BLAME_SHARE * run.obstacles().get(0).blame())
+    Remedies(ReportScenario now, Recording.Run run, Totals totals, double spanS, @Nullable Double tracesPerMonth) {
+        List<Obstacle> obstacles = withOverruns(run.obstacles(), totals, tracesPerMonth);
+        obstacles.stream()
+                .filter(obstacle ->
+                        obstacle.blame() >= LEAST_BLAME_SHARE * obstacles.get(0).blame())
                 .limit(OBSTACLES_TRIED)
-                .map(obstacle -> Remedy.sizesFor(obstacle, now))
-                .filter(sizes -> !sizes.isEmpty())
+                .map(obstacle -> new Sizes(obstacle.kind(), Remedy.sizesFor(obstacle, now)))
+                .filter(sizes -> !sizes.remedies().isEmpty())
                 .forEach(singles::add);
         together = singles.size() < 2
                 ? List.of()
                 : List.of(Remedy.together(singles.stream()
+                        .map(Sizes::remedies)
                         .map(sizes -> sizes.get(sizes.size() - 1))
                         .toList()));
+        refusedPercent = totals.refusedPercent();
         leastGain = Math.min(MOST_CHANCE, Math.max(LEAST_GAIN, run.chance()));
         boolean impatient = run.shortestWaitS() < Remedy.WAIT_S;
         tooShortForWait = impatient && spanS < LEAST_SPAN_FOR_WAIT_S;
         if (impatient && !tooShortForWait) {
-            singles.add(List.of(Remedy.waiting()));
+            singles.add(new Sizes(null, List.of(Remedy.waiting())));
         }
     }
 
     List<Remedy> toTry() {
         List<Remedy> all = new ArrayList<>();
-        singles.forEach(all::addAll);
+        singles.forEach(sizes -> all.addAll(sizes.remedies()));
         all.addAll(together);
         return all;
     }
@@ -63,26 +72,57 @@ final class Remedies {
         return tooShortForWait;
     }
 
-    /** The best first. A larger change is recommended only if a smaller one gains less than half as much. */
-    List<Report.Change> best(ReplaySummary before, Function<Remedy, ReplaySummary> after) {
-        ToDoubleFunction<Remedy> gain =
-                remedy -> before.refusedPercent() - after.apply(remedy).refusedPercent();
-        double least = leastGain * before.refusedPercent();
-        List<Remedy> best = new ArrayList<>();
-        for (List<Remedy> sizes : singles) {
-            double most = sizes.stream().mapToDouble(gain).max().orElseThrow();
-            sizes.stream()
-                    .filter(size -> gain.applyAsDouble(size) > least && gain.applyAsDouble(size) >= most / 2)
-                    .findFirst()
-                    .ifPresent(best::add);
-        }
+    /** The best first. Each obstacle is ranked by its best trial, so that a modest step cannot hide a cure. */
+    List<Report.Change> best(Function<Remedy, Report.Trial> after) {
+        List<Report.Change> best = new ArrayList<>();
+        singles.forEach(sizes -> bestOf(sizes, after).ifPresent(best::add));
         if (best.isEmpty()) {
-            together.stream().filter(all -> gain.applyAsDouble(all) > least).forEach(best::add);
+            bestOf(new Sizes(null, together), after).ifPresent(best::add);
         }
         return best.stream()
-                .sorted(Comparator.comparingDouble(gain).reversed())
+                .sorted(Comparator.comparingDouble(change -> -gain(change.trial())))
                 .limit(SHOWN)
-                .map(remedy -> new Report.Change(remedy.description(), after.apply(remedy)))
+                .toList();
+    }
+
+    /** The smallest size that does as well as any, with a smaller step if one gains half as much. */
+    private Optional<Report.Change> bestOf(Sizes sizes, Function<Remedy, Report.Trial> after) {
+        double most = sizes.remedies().stream()
+                .map(after)
+                .mapToDouble(this::gain)
+                .max()
+                .orElse(0);
+        Report.Change step = null;
+        for (Remedy size : sizes.remedies()) {
+            Report.Trial trial = after.apply(size);
+            if (gain(trial) > leastGain * refusedPercent && gain(trial) >= most / 2) {
+                step = new Report.Change(size.description(), sizes.obstacle(), trial, step);
+                if (gain(trial) >= most) {
+                    break;
+                }
+            }
+        }
+        return Optional.ofNullable(step);
+    }
+
+    private double gain(Report.Trial trial) {
+        return refusedPercent - trial.totals().refusedPercent();
+    }
+
+    /** The trace's obstacles, and the budgets that would run out only later in the month. The worst first. */
+    private static List<Obstacle> withOverruns(List<Obstacle> met, Totals totals, @Nullable Double tracesPerMonth) {
+        double months = tracesPerMonth == null ? 1 : Math.max(1, tracesPerMonth);
+        Map<List<?>, Obstacle> all = new LinkedHashMap<>();
+        for (Obstacle one : met) {
+            Obstacle lasting = one.kind() == Obstacle.Kind.MONTHLY_BUDGET ? one.wanting(months * one.wanted()) : one;
+            all.put(List.of(one.kind(), one.name()), lasting);
+        }
+        for (Totals.Overrun overrun : totals.overruns()) {
+            Obstacle one = Obstacle.of(overrun);
+            all.merge(List.of(one.kind(), one.name()), one, Obstacle::plus);
+        }
+        return all.values().stream()
+                .sorted(Comparator.comparingDouble(Obstacle::blame).reversed())
                 .toList();
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.analysis.report;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.analysis.billing.Totals;
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.formats.Json;
 import dev.tollgate.replay.ReplaySummary;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param title such as the trace's name
  * @param tracesPerMonth null if the trace says too little of a month
+ * @param totals those of each run. All totals are for a month, or else for the trace.
  * @param baseline the name of the run that stands for today, or null if none does
- * @param trial the first run on the part of the trace that the changes and settings were tried on
  * @param bound null if the runs differ in their estates
  */
 public record Report(
@@ -25,13 +26,13 @@ public record Report(
         Periods periods,
         @Nullable Double tracesPerMonth,
         List<Recording.Run> runs,
+        List<Totals> totals,
         @Nullable String baseline,
-        Trial trial,
         Changes changes,
         List<Setting> tradeOff,
         @Nullable Bound bound) {
-    /** A replay, and for what share of the trace's time its queries stand. */
-    public record Trial(ReplaySummary summary, double share) {}
+    /** The first run again, with something changed. */
+    public record Trial(ReplaySummary summary, Totals totals) {}
 
     /**
      * What would help the first run.
@@ -41,11 +42,20 @@ public record Report(
      */
     public record Changes(List<Change> best, List<String> tried, boolean tooShortForWait) {}
 
-    /** The first run again, with one change. */
-    public record Change(String description, ReplaySummary summary) {}
+    /**
+     * A change that helps.
+     *
+     * @param obstacle the kind that it removes, or null if it is not aimed at one
+     * @param smallerStep less of the same change, which gains at least half as much
+     */
+    public record Change(
+            String description,
+            Obstacle.@Nullable Kind obstacle,
+            Trial trial,
+            @Nullable Change smallerStep) {}
 
     /** The first run again, with another worth of an admission. */
-    public record Setting(double admissionUsd, ReplaySummary summary) {}
+    public record Setting(double admissionUsd, Totals totals) {}
 
     /** The data goes in last and without any {@code <}, and the scripts make only text of it. */
     public String html() throws IOException {

@@ -4,37 +4,40 @@
 /** @typedef {{queries: number, refused: number, value: number, refused_value: number, usd: number}} Count */
 /** @typedef {{name: string, link: boolean, capacity: number, fills: number[], prices: number[]}} Track */
 /** @typedef {{name: string, kind: string, capacity: number, refused: number, blame: number, needed: number}} Obstacle */
-/** @typedef {{name: string, color: string, summary: any, upkeep_usd_per_day: number, admitted_after_end: number, causes: any[], obstacles: Obstacle[], periods: Count[], sizes: Object<string, Count>, tenants: Object<string, Count>[], tracks: Track[]}} Run */
+/** @typedef {{usd: number, refused_queries_percent: number, refused_percent: number, work_percent: number, overruns: any[]}} Totals */
+/** @typedef {{name: string, color: string, summary: any, totals: Totals, admitted_after_end: number, causes: any[], obstacles: Obstacle[], periods: Count[], sizes: Object<string, Count>, tenants: Object<string, Count>[], tracks: Track[]}} Run */
 
 /** @type {(id: string) => any} */
 const byId = (id) => document.getElementById(id);
 
-/** @type {{title: string, periods: Periods, traces_per_month?: number, runs: Run[], baseline?: string, trial: any, changes: any, trade_off: any[], bound?: any}} */
+/** @type {{title: string, periods: Periods, traces_per_month?: number, runs: Run[], totals: Totals[], baseline?: string, changes: any, trade_off: any[], bound?: any}} */
 const {
   title,
   periods,
   traces_per_month: tracesPerMonth,
   runs,
+  totals: runTotals,
   baseline,
-  trial,
   changes,
   trade_off: tradeOff,
   bound,
 } = JSON.parse(byId("data").textContent);
-for (const [index, run] of runs.entries()) run.color = `var(--run-${index % 6})`;
+for (const [index, run] of runs.entries()) {
+  run.color = `var(--run-${index % 6})`;
+  run.totals = runTotals[index];
+}
 const [subject] = runs;
 const today = runs.find((run) => run.name === baseline) ?? subject;
 
 const IS_WHAT_IF = baseline === "as it is";
 
-/** In percent of the queries, of their value and of their work. @type {((summary: any) => number)[]} */
+/** In percent of the queries, of their value and of their work, from a summary or from totals. @type {((figures: any) => number)[]} */
 const [queriesRefused, valueRefused, workDone] = [
-  ({ queries, admitted }) => (100 * (queries - admitted)) / queries,
-  (summary) => summary.refused_percent,
-  (summary) => summary.work_percent,
+  ({ refused_queries_percent: known, queries, admitted }) => known ?? (100 * (queries - admitted)) / queries,
+  (figures) => figures.refused_percent,
+  (figures) => figures.work_percent,
 ];
 
-const BILL_DAYS = tracesPerMonth ? 30 : periods.span_s / 86400;
 const BILL_TERM = tracesPerMonth ? "a month" : "over the trace";
 
 const CAUSES = {
@@ -64,13 +67,7 @@ const KINDS = {
   GUARANTEES: ["guaranteed cores at", cores],
 };
 
-/** A summary is the run's own, or else that of a trial of a change. @type {(summary: any, run: Run) => number} */
-function bill(summary, run) {
-  const share = summary === run.summary ? 1 : trial.share;
-  return (summary.usd / share) * (tracesPerMonth ?? 1) + BILL_DAYS * run.upkeep_usd_per_day;
-}
-
-const VALUES_MATTER = runs.some((run) => percent(queriesRefused(run.summary)) !== percent(valueRefused(run.summary)));
+const VALUES_MATTER = runs.some((run) => percent(queriesRefused(run.totals)) !== percent(valueRefused(run.totals)));
 
 /** @type {(summary: any) => string} */
 const delays = ({ delayed, queries, mean_delay_s: meanS }) =>
@@ -92,8 +89,8 @@ function showAnswer() {
   document.title = `Tollgate replay: ${title}`;
   byId("about").textContent =
     `Tollgate replay of ${title}: ${number(subject.summary.queries)} queries over ${span}, on ${sites} ${sites === 1 ? "site" : "sites"}`;
-  const [now, then] = [today, subject].map((run) => run.summary);
-  const saved = bill(now, today) - bill(then, subject);
+  const [now, then] = [today, subject].map((run) => run.totals);
+  const saved = now.usd - then.usd;
   const money =
     Math.abs(saved) < 1e-6
       ? "at the same bill"
@@ -109,10 +106,10 @@ function showAnswer() {
         "div",
         { class: "card", style: `border-top-color:${run.color}` },
         html("h2", {}, runTitle(run)),
-        figure(percent(queriesRefused(run.summary)), "of queries refused"),
-        VALUES_MATTER ? figure(percent(valueRefused(run.summary)), "of the value refused") : "",
-        figure(percent(workDone(run.summary)), "of the work done"),
-        figure(dollars(bill(run.summary, run)), `for transfers ${BILL_TERM}`),
+        figure(percent(queriesRefused(run.totals)), "of queries refused"),
+        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), "of the value refused") : "",
+        figure(percent(workDone(run.totals)), "of the work done"),
+        figure(dollars(run.totals.usd), `for transfers ${BILL_TERM}`),
       ),
     ),
   );
@@ -124,17 +121,33 @@ function showAnswer() {
     tracesPerMonth
       ? `A month is 30 days of traffic like these ${span}.`
       : "The trace is too short or too uneven to say what a month costs.",
-    then.delayed ? `${runTitle(subject)}, ${delays(then)}` : "",
+    now.overruns.length || then.overruns.length
+      ? "A budget runs out during that month. These figures count what it then refuses, while the details from “Side by side” on are of the trace alone."
+      : "",
+    subject.summary.delayed ? `${runTitle(subject)}, ${delays(subject.summary)}` : "",
     subject.admitted_after_end
       ? `${number(subject.admitted_after_end)} got in only once the traffic had stopped. If it went on, as many more might be refused.`
       : "",
   ].join(" ");
 }
 
+const MOST_OVERRUNS = 5;
+
+/** @type {(overrun: {tenant: string, period: string, budget_usd: number, wanted_usd: number}) => string} */
+function describeOverrun({ tenant, period, budget_usd: budget, wanted_usd: wanted }) {
+  const [term, kind] = period === "DAY" ? ["day", "DAILY_BUDGET"] : ["month", "MONTHLY_BUDGET"];
+  return `The ${placeName({ name: tenant, kind })} runs out: it is ${dollars(budget)}, and this traffic would cost ${dollars(wanted)} a ${term}.`;
+}
+
 function showReasons() {
   const refused = sum(subject.causes.map((cause) => cause.refused));
+  const { overruns } = subject.totals;
+  byId("reasons").append(...overruns.slice(0, MOST_OVERRUNS).map((one) => html("p", {}, describeOverrun(one))));
+  if (overruns.length > MOST_OVERRUNS) {
+    byId("reasons").append(html("p", {}, `${number(overruns.length - MOST_OVERRUNS)} more budgets run out too.`));
+  }
   if (!refused) {
-    byId("reasons").append(html("p", {}, `None is refused.`));
+    byId("reasons").append(html("p", {}, overruns.length ? "None is refused within the trace." : "None is refused."));
     return;
   }
   const items = subject.causes.map(({ name, refused: count, reason, example }) =>
@@ -156,12 +169,12 @@ function showReasons() {
   );
 }
 
-/** @type {(summary: any) => string} */
-function effect(summary) {
-  const now = trial.summary;
-  const shift = (figure) => `from ${percent(figure(now))} to ${percent(figure(summary))}`;
+/** @type {(trial: {summary: any, totals: Totals}) => string} */
+function effect({ summary, totals }) {
+  const now = subject.totals;
+  const shift = (figure) => `from ${percent(figure(now))} to ${percent(figure(totals))}`;
   const ofValue = VALUES_MATTER ? `, and ${shift(valueRefused)} of the value` : "";
-  const more = bill(summary, subject) - bill(now, subject);
+  const more = totals.usd - now.usd;
   const money = Math.abs(more) < 1e-6 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
   return [
     `Refusals go ${shift(queriesRefused)} of queries${ofValue}.`,
@@ -175,13 +188,18 @@ function showChanges() {
   const note = (text) => html("p", { class: "note" }, text);
   const section = byId("changes");
   if (changes.best.length) {
-    const sample = trial.share < 1 ? `, on ${number(trial.summary.queries)} of the queries` : "";
-    const items = changes.best.map((one) =>
-      html("li", {}, html("b", {}, `${one.description}.`), note(effect(one.summary))),
+    const items = changes.best.map(({ description, trial, smaller_step: step }) =>
+      html(
+        "li",
+        {},
+        html("b", {}, `${description}.`),
+        note(effect(trial)),
+        step ? note(`A smaller step: ${step.description}. ${effect(step.trial)}`) : "",
+      ),
     );
     section.append(
       html("ol", {}, ...items),
-      note(`Each was replayed alone${sample}. The cost of more servers or bandwidth is not counted.`),
+      note("Each was replayed alone, on the whole trace. The cost of more servers or bandwidth is not counted."),
     );
   } else if (changes.tried.length) {
     const items = changes.tried.map((description) => html("li", { class: "note" }, `${description}.`));
@@ -194,14 +212,17 @@ function showChanges() {
       html(
         "p",
         {},
-        subject.causes.length ? "No change was tried. See the causes of the refusals." : "Nothing is needed.",
+        valueRefused(subject.totals) || subject.causes.length
+          ? "No change was tried. See the causes of the refusals."
+          : "Nothing is needed.",
       ),
     );
   }
   if (changes.too_short_for_wait) section.append(note("The trace is too short to show whether waiting would help."));
   const links = subject.obstacles.filter((one) => one.kind === "LINK");
   const onLinks = sum(links.map((one) => one.blame)) / sum(subject.periods.map((one) => one.refused_value));
-  if (onLinks > 0.25) {
+  // A full site has full links out of it, so they are not blamed where the trials find a larger site the best cure.
+  if (onLinks > 0.25 && changes.best[0]?.obstacle !== "SITE") {
     const text = `Links are behind ${percent(100 * onLinks)} of the refused value, so copies of the busiest tables may help. “tollgate advise” finds them.`;
     section.append(html("p", {}, text));
   }
@@ -209,28 +230,21 @@ function showChanges() {
 
 function showTradeOff() {
   byId("worth").hidden = !tradeOff.length;
-  const point = (label, summary, run) => ({
-    label,
-    x: bill(summary, run),
-    y: valueRefused(summary),
-    color: run.color,
-  });
-  const curve = tradeOff.map(({ admission_usd: usd, summary }) => point(`$${number(usd)}`, summary, subject));
-  const marks = [point("as set", trial.summary, subject)];
-  // Today's run is of the whole trace, so it cannot stand among trials on slices.
-  if (today !== subject && trial.share === 1) marks.push(point("today", today.summary, today));
-  byId("trade-off").replaceChildren(scatter(`Value refused, by the transfer bill ${BILL_TERM}`, curve, marks));
-  const row = (name, summary) => [
-    name,
-    percent(valueRefused(summary)),
-    percent(workDone(summary)),
-    dollars(bill(summary, subject)),
-  ];
+  const point = (label, totals, run) => ({ label, x: totals.usd, y: valueRefused(totals), color: run.color });
+  const curve = tradeOff.map(({ admission_usd: usd, totals }) => point(`$${number(usd)}`, totals, subject));
+  const marks = [point("as set", subject.totals, subject)];
+  if (today !== subject) marks.push(point("today", today.totals, today));
+  byId("trade-off").replaceChildren(
+    [...curve, ...marks].some((one) => one.y > 0)
+      ? scatter(`Value refused, by the transfer bill ${BILL_TERM}`, curve, marks)
+      : html("p", {}, "No value is refused at any setting."),
+  );
+  const row = (name, totals) => [name, percent(valueRefused(totals)), percent(workDone(totals)), dollars(totals.usd)];
   byId("settings").replaceChildren(
     table(
       "Settings of admission_usd",
       ["admission_usd", "Value refused", "Work done", `Bill ${BILL_TERM}`],
-      [...tradeOff.map((one) => row(number(one.admission_usd), one.summary)), row("as set", trial.summary)],
+      [...tradeOff.map((one) => row(number(one.admission_usd), one.totals)), row("as set", subject.totals)],
     ),
   );
 }

@@ -171,6 +171,9 @@ function chart(title, levels, format, marks, ...drawn) {
   );
 }
 
+/** Stands in for a chart that would be empty. @type {(title: string, text: string) => Element} */
+const noChart = (title, text) => html("div", {}, html("h3", {}, title), html("p", { class: "note" }, text));
+
 const chartWidth = () => columnWidth() - LEFT - 26;
 
 /** Every other label, where all would touch. @type {(marks: [string, number][], width: number) => [string, number][]} */
@@ -210,8 +213,9 @@ function scatter(title, curve, marks) {
 
 /** @type {(title: string, periods: Periods, series: Series[], format: Format) => Element} */
 function plot(title, periods, series, format) {
+  if (!most(series.flatMap((one) => one.values))) return noChart(title, `${format(0)} throughout, in every run.`);
   const width = chartWidth();
-  const levels = ticks(most(series.flatMap((one) => one.values)) || 1);
+  const levels = ticks(most(series.flatMap((one) => one.values)));
   const y = (value) => TOP + HEIGHT * (1 - value / levels.at(-1));
   const place = (value, period) => `${LEFT + (width * (period + 0.5)) / periods.count},${y(value)}`;
   // A period with no figure breaks the line, and a figure that stands alone is a dot.
@@ -245,6 +249,7 @@ const figureOrNone = (value, format) => (value === null ? "no figure" : format(v
 
 /** @type {(title: string, periods: Periods, rows: {name: string, values: (number | null)[]}[], scale: Scale) => Element} */
 function heatMap(title, periods, rows, scale) {
+  if (!most(rows.flatMap((row) => row.values))) return noChart(title, `${scale.format(0)} throughout.`);
   // Long names stand above their rows, so that none is cut off.
   const above = most(rows.map((row) => row.name.length)) > columnWidth() / 24;
   const step = above ? 30 : 15;

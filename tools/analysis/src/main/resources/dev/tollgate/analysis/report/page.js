@@ -19,13 +19,13 @@ function showPolicies() {
     "Median wait",
     "p99 wait",
   ];
-  const rows = runs.map(({ name, color, summary }, index) => [
+  const rows = runs.map(({ name, color, summary, totals }) => [
     key(name, color),
     ...(VALUES_MATTER ? [percent(queriesRefused(summary))] : []),
     bar(percent(valueRefused(summary)), valueRefused(summary) / worst, color),
     percent(workDone(summary)),
     percent(summary.largest_admitted_percent),
-    dollars(bill(summary, runs[index])),
+    dollars(totals.usd),
     ...[summary.median_wait_s, summary.p99_wait_s].map((waitS) => `${waitS.toFixed(2)} s`),
     ...(gap > 1e-6 ? [`${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%`] : []),
   ]);
@@ -129,7 +129,9 @@ function showEnlargements() {
   const heads = ["Resource", "Refusals that name it", "Capacity", "Mean fill", "Largest need that never fits"];
   const none = subject.causes.length
     ? "No site, link, quota or budget is behind the refusals: see the reasons above."
-    : `Nothing: no query is refused.`;
+    : subject.totals.overruns.length
+      ? "No query is refused within the trace, but a budget runs out later in the month: see the reasons above."
+      : "Nothing: no query is refused.";
   byId("enlarge").append(
     rows.length ? table("What to enlarge", bound ? [...heads, "Value for 1% more"] : heads, rows) : none,
   );

@@ -133,7 +133,8 @@ class DialectsTest {
     }
 
     private static List<List<String>> hostileRows(Random random, String... marks) {
-        List<String> splinters = Stream.concat(SPLINTERS.stream(), Stream.of(marks)).toList();
+        List<String> splinters =
+                Stream.concat(SPLINTERS.stream(), Stream.of(marks)).toList();
         List<List<String>> rows = new ArrayList<>();
         for (int count = 1 + random.nextInt(4); count > 0; count--) {
             List<String> row = new ArrayList<>(List.of("row" + count));
@@ -155,7 +156,9 @@ class DialectsTest {
 
     private static List<List<String>> cleaned(List<List<String>> rows) {
         return rows.stream()
-                .map(row -> row.stream().map(cell -> cell.replace('\t', ' ').strip()).toList())
+                .map(row -> row.stream()
+                        .map(cell -> cell.replace('\t', ' ').strip())
+                        .toList())
                 .toList();
     }
 
@@ -183,11 +186,14 @@ class DialectsTest {
     /** The rows that are not refused one by one. */
     private static List<List<String>> read(Path file, @Nullable Quotes quotes) throws IOException {
         List<Column> columns = NAMES.stream().map(Column::of).toList();
-        Sheet sheet = Sheet.open(file, null, quotes, columns.stream().map(List::of).toList(), List.of());
+        Sheet sheet =
+                Sheet.open(file, null, quotes, columns.stream().map(List::of).toList(), List.of());
         List<List<String>> rows = new ArrayList<>();
         sheet.forEachRow(row -> {
             if (sheet.fitsHeader(row)) {
-                rows.add(columns.stream().map(column -> sheet.optional(row, column)).toList());
+                rows.add(columns.stream()
+                        .map(column -> sheet.optional(row, column))
+                        .toList());
             }
         });
         return rows;

@@ -3,6 +3,7 @@ package dev.tollgate.analysis.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tollgate.analysis.billing.Bills;
 import dev.tollgate.analysis.bound.Bound;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.CapacityView;
@@ -52,8 +53,8 @@ class ReportTest {
                         periods,
                         null,
                         runs,
+                        List.of(Bills.overTrace(summary, 3, 0)),
                         "p",
-                        new Report.Trial(summary, 1),
                         new Report.Changes(List.of(), List.of(), false),
                         List.of(),
                         bound)

@@ -1,0 +1,64 @@
+package dev.tollgate.analysis.billing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.ReplaySummary;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A day has four queries: those of ana and ben cost $10 each, and ana's other two are free. */
+class BillsTest {
+    @Test
+    void aBudgetThatIsJustEnoughRefusesNothing() {
+        assertThat(month("{'name': 'ana', 'max_monthly_usd': 300}")).isEqualTo(new Totals(630, 0, 0, 100, List.of()));
+    }
+
+    @Test
+    void aSpentBudgetRefusesOnlyItsTenantsQueriesThatCostMoney() {
+        Totals month = month("{'name': 'ana', 'max_monthly_usd': 75}");
+        assertThat(month.usd()).isCloseTo(75 + 300 + 30, within(1e-9));
+        assertThat(month.refusedQueriesPercent()).isCloseTo(25 * 0.75, within(1e-9));
+        assertThat(month.workPercent()).isCloseTo(100 - 25 * 0.75, within(1e-9));
+    }
+
+    @Test
+    void unlistedTenantsShareOneBudgetAndTheTighterPeriodBinds() {
+        Totals month = month("{'name': '*', 'max_monthly_usd': 450, 'max_daily_usd': 5}");
+        assertThat(month.usd()).isCloseTo(150 + 30, within(1e-9));
+        assertThat(month.overruns())
+                .extracting(Totals.Overrun::tenant, Totals.Overrun::period, Totals.Overrun::wantedUsd)
+                .containsExactly(tuple("*", BillingPeriod.DAY, 20.0));
+    }
+
+    /** With $1 a day for the upkeep of copies. */
+    private static Totals month(String limits) {
+        String topology = "{'sites': [{'name': 'a', 'region': 'r', 'servers': 1, 'cores_per_server': 8}], 'links': [],"
+                + " 'tenants': [" + limits + "]}";
+        Bills bills = new Bills(
+                Estate.of(Json.parse(topology.replace('\'', '"').getBytes(StandardCharsets.UTF_8), Topology.class)));
+        admit(bills, "ana", 10);
+        admit(bills, "ben", 10);
+        admit(bills, "ana", 0);
+        admit(bills, "ana", 0);
+        return bills.overMonth(new ReplaySummary(4, 4, 0, 100, 0, 20, 0, 0, 0, 0, Map.of(), 0, 0, 0, null), 30, 1);
+    }
+
+    private static void admit(Bills bills, String tenant, double usd) {
+        Query query = Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant);
+        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), usd);
+        bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1));
+    }
+}
