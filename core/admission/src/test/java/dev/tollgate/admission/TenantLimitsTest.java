@@ -280,7 +280,14 @@ class TenantLimitsTest {
                 null);
         cell = new OneCell(fork, LearnedPricing.policy());
         List<Input> input = List.of(Input.of(List.of("a"), 45, cores));
-        cell.submit(1, new Query("q", 30, 1e6, "t", Map.of(), null, 0, null, 30, List.of("b", "c"), false, input), 1);
+        cell.submit(
+                1,
+                Query.builder("q", 30, input)
+                        .value(1e6)
+                        .tenant("t")
+                        .computeSites(List.of("b", "c"))
+                        .build(),
+                1);
         cell.runUntil(3);
         assertThat(outcome("q")).isEqualTo("admit");
     }
@@ -349,19 +356,11 @@ class TenantLimitsTest {
     }
 
     private static Query at(String site, Query query) {
-        return new Query(
-                query.id(),
-                query.durationS(),
-                query.value(),
-                query.tenant(),
-                Map.of(),
-                null,
-                0,
-                null,
-                30,
-                List.of(site),
-                false,
-                query.inputs());
+        return Query.builder(query.id(), query.durationS(), query.inputs())
+                .value(query.value())
+                .tenant(query.tenant())
+                .computeSites(List.of(site))
+                .build();
     }
 
     private String outcome(String id) {

@@ -44,19 +44,20 @@ class PackingsTest {
         List<String> sites = flag ? List.of("ams", "fra") : null;
         Input input =
                 new Input(text, List.of("lon"), number / 3, number / 7, number / 9, flag, flag ? null : text, sites);
-        Query query = new Query(
-                "q@fra",
-                number,
-                number + 1,
-                text,
-                Map.of(text, "a", "b" + text, text),
-                "fra",
-                number + 2,
-                flag ? number / 11 : null,
-                number + 3,
-                sites,
-                flag,
-                List.of(input.withDays(flag ? (int) number : null), Input.of(List.of("sin"), 1, 2)));
+        Query query = Query.builder(
+                        "q@fra",
+                        number,
+                        List.of(input.withDays(flag ? (int) number : null), Input.of(List.of("sin"), 1, 2)))
+                .value(number + 1)
+                .tenant(text)
+                .labels(Map.of(text, "a", "b" + text, text))
+                .resultSite("fra")
+                .maxWaitS(number + 2)
+                .maxUsd(flag ? number / 11 : null)
+                .leaseS(number + 3)
+                .computeSites(sites)
+                .singleSite(flag)
+                .build();
 
         assertThat(Binary.decode(Binary.encode(query), Query.class)).isEqualTo(query);
     }

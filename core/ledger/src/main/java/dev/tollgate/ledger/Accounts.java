@@ -34,11 +34,13 @@ final class Accounts {
         cell = snapshot.cell();
         estate = new Estate(snapshot.charter());
         loans = new Loans(snapshot.loans());
-        fences = new Fences(snapshot.fencedAtMs(), snapshot.fencedOnMs()).grownTo(estate.cellCount());
-        capacityInForce = snapshot.capacityInForce().clone();
-        custody = snapshot.custody();
-        raises = snapshot.raises();
-        dateMs = snapshot.dateMs();
+        fences = new Fences(
+                        snapshot.topology().fencedAtMs(), snapshot.topology().fencedOnMs())
+                .grownTo(estate.cellCount());
+        capacityInForce = snapshot.topology().capacityInForce().clone();
+        custody = snapshot.topology().custody();
+        raises = snapshot.topology().raises();
+        dateMs = snapshot.queries().dateMs();
         reserved = new long[estate.resourceCount()];
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }

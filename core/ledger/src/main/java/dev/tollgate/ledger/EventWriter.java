@@ -24,6 +24,11 @@ final class EventWriter {
         time = Instant.ofEpochMilli(timeMs);
     }
 
+    /** That of the batch that is being applied. */
+    long timeMs() {
+        return time.toEpochMilli();
+    }
+
     void write(Draft draft) {
         Event event = draft.at(tally.events() + 1, time);
         history.append(event);

@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.GuaranteeRaise;
@@ -14,39 +15,61 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of a ledger but its history. It is a stored format.
+ * All of a ledger but its history. It is a stored format, in which the sections' fields all stand at the top level. The
+ * leases' three fields have no record of their own, since Jackson buffers what it unwraps, and there may be millions.
  *
- * @param capacityInForce by resource; only the cell's own are kept up
- * @param fencedAtMs with {@code fencedOnMs}, the {@link Fences}
  * @param leases in the order in which they would expire
- * @param dateMs that of the last batch, or 0
  */
 public record Snapshot(
-        ClusterConfig charter,
-        int cell,
-        long epoch,
-        long batchSeq,
-        Tally tally,
-        long clockMs,
+        @JsonUnwrapped LogSection log,
+        @JsonUnwrapped TopologySection topology,
+        @JsonUnwrapped QuerySection queries,
         Loans.Counters loans,
-        long[] capacityInForce,
-        long[] fencedAtMs,
+        long clockMs,
         List<HeldLease> leases,
-        LogProgress progress,
-        Custody custody,
-        List<Spending.Spent> spent,
-        long[] fencedOnMs,
-        List<ReplacedLease> replaced,
-        List<GuaranteeRaise> raises,
-        long dateMs) {
-    /** The first release stored none of the last seven, and the second none of the last four. */
+        List<ReplacedLease> replaced) {
+    /** Here and in the sections, a field that may be null is one that an earlier release did not store. */
     public Snapshot {
-        fencedOnMs = requireNonNullElse(fencedOnMs, new long[0]);
         replaced = requireNonNullElse(replaced, List.of());
-        raises = requireNonNullElse(raises, List.of());
-        progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
-        spent = requireNonNullElseGet(spent, List::of);
-        custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
+    }
+
+    /** How far the log has been applied. */
+    public record LogSection(long epoch, long batchSeq, Tally tally, LogProgress progress) {
+        public LogSection {
+            progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
+        }
+    }
+
+    /**
+     * The {@link TopologyManager}'s.
+     *
+     * @param capacityInForce by resource; only the cell's own are kept up
+     * @param fencedAtMs with {@code fencedOnMs}, the {@link Fences}
+     */
+    public record TopologySection(
+            ClusterConfig charter,
+            int cell,
+            long[] capacityInForce,
+            long[] fencedAtMs,
+            long[] fencedOnMs,
+            Custody custody,
+            List<GuaranteeRaise> raises) {
+        public TopologySection {
+            fencedOnMs = requireNonNullElse(fencedOnMs, new long[0]);
+            custody = requireNonNullElseGet(custody, () -> Custody.founding(new Estate(charter), cell));
+            raises = requireNonNullElse(raises, List.of());
+        }
+    }
+
+    /**
+     * The {@link QueryManager}'s. Its decisions are in the history.
+     *
+     * @param dateMs that of the last batch, or 0
+     */
+    public record QuerySection(List<Spending.Spent> spent, long dateMs) {
+        public QuerySection {
+            spent = requireNonNullElseGet(spent, List::of);
+        }
     }
 
     /**
@@ -112,9 +135,17 @@ public record Snapshot(
      */
     public record ReplacedLease(HeldLease lease, String successor, long resumedUntilMs) {}
 
+    public ClusterConfig charter() {
+        return topology.charter();
+    }
+
+    public int cell() {
+        return topology.cell();
+    }
+
     /** That of the latest event. */
     public long lastSeq() {
-        return tally.events();
+        return log.tally().events();
     }
 
     /** The ledger of a cell that has applied nothing. */
@@ -127,22 +158,19 @@ public record Snapshot(
                         custody.withheld(index) > 0 ? 0 : estate.resource(index).capacity())
                 .toArray();
         return new Snapshot(
-                config,
-                cell,
-                -1,
-                0,
-                Tally.NONE,
-                0,
+                new LogSection(-1, 0, Tally.NONE, LogProgress.from(-1, 0)),
+                new TopologySection(
+                        config,
+                        cell,
+                        capacities,
+                        fences.atMs(),
+                        fences.dateMs(),
+                        custody,
+                        GuaranteeRaise.knownUnder(estate, List.of())),
+                new QuerySection(List.of(), 0),
                 new Loans(estate).counters(),
-                capacities,
-                fences.atMs(),
+                0,
                 List.of(),
-                LogProgress.from(-1, 0),
-                custody,
-                List.of(),
-                fences.dateMs(),
-                List.of(),
-                GuaranteeRaise.knownUnder(estate, List.of()),
-                0);
+                List.of());
     }
 }

@@ -7,7 +7,6 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,19 +43,14 @@ final class Extremes {
         List<Input> inputs = IntStream.rangeClosed(0, random.nextInt(chance(0.02) ? Query.MAX_INPUTS : 4))
                 .mapToObj(input -> input())
                 .toList();
-        return new Query(
-                id,
-                number(0.001, 60, 31_536_000),
-                number(0, 1, Query.MAX_VALUE),
-                "t" + random.nextInt(3),
-                Map.of(),
-                site(),
-                0,
-                chance(0.15) ? number(0, 1, 1e15) : null,
-                Query.DEFAULT_LEASE_S,
-                maybeSites(),
-                chance(0.1),
-                inputs);
+        return Query.builder(id, number(0.001, 60, 31_536_000), inputs)
+                .value(number(0, 1, Query.MAX_VALUE))
+                .tenant("t" + random.nextInt(3))
+                .resultSite(site())
+                .maxUsd(chance(0.15) ? number(0, 1, 1e15) : null)
+                .computeSites(maybeSites())
+                .singleSite(chance(0.1))
+                .build();
     }
 
     /** Any double at all, as a faulty peer might send. */

@@ -26,19 +26,17 @@ record StatementDemand(RouterConfig config, Catalog catalog, Learner learner) {
         }
         double gb = tables.values().stream().mapToDouble(Double::doubleValue).sum();
         Size size = size(gb, learner.expect(id, statement, gb));
-        return new Query(
-                id,
-                size.durationS(),
-                1,
-                statement.user(),
-                Map.of("engine", "trino", "statement", statement.type()),
-                null,
-                config.maxWaitS(),
-                null,
-                config.leaseS(),
-                able,
-                true,
-                tables.isEmpty() ? List.of(Input.of(able, 0, size.cores())) : inputs(tables, gb, size));
+        return Query.builder(
+                        id,
+                        size.durationS(),
+                        tables.isEmpty() ? List.of(Input.of(able, 0, size.cores())) : inputs(tables, gb, size))
+                .tenant(statement.user())
+                .labels(Map.of("engine", "trino", "statement", statement.type()))
+                .maxWaitS(config.maxWaitS())
+                .leaseS(config.leaseS())
+                .computeSites(able)
+                .singleSite(true)
+                .build();
     }
 
     /** A learned time is never so short that it asks more of a link than a new statement would. */

@@ -202,7 +202,13 @@ final class ThreeRelays implements AutoCloseable {
     void admit(String id, double gb, long kbps, double leaseS, String... routes) {
         String tenant = id.contains(":") ? id.substring(0, id.indexOf(':')) : Query.DEFAULT_TENANT;
         Input input = new Input("", List.of("a"), gb, 1, gb, true, null, null);
-        queries.put(id, new Query(id, 1, 1, tenant, Map.of(), "a", 0, null, leaseS, null, false, List.of(input)));
+        queries.put(
+                id,
+                Query.builder(id, 1, List.of(input))
+                        .tenant(tenant)
+                        .resultSite("a")
+                        .leaseS(leaseS)
+                        .build());
         Map<String, Long> links = new HashMap<>();
         List<Placement.Part> parts = new ArrayList<>();
         for (String route : routes) {

@@ -44,8 +44,12 @@ class BulkyQueriesTest {
             List<CompletableFuture<Answer>> answers = new ArrayList<>();
             for (int number = 0; number < count; number++) {
                 Query small = Samples.query("q" + number);
-                Query large = new Query(
-                        small.id(), 60, 1, "t" + number, labels, "s0", 0, null, 600, null, false, small.inputs());
+                Query large = Query.builder(small.id(), 60, small.inputs())
+                        .tenant("t" + number)
+                        .labels(labels)
+                        .resultSite("s0")
+                        .leaseS(600)
+                        .build();
                 answers.add(new CompletableFuture<>());
                 cell.get(leader).request(new Request.Submit(large, 30_000), answers.get(number)::complete);
             }

@@ -52,7 +52,7 @@ class GoldenFolderTest {
                     .last()
                     .isInstanceOfSatisfying(
                             Event.Amend.class,
-                            rise -> assertThat(rise.charter().featureLevel()).isEqualTo(FeatureLevel.LATEST));
+                            rise -> assertThat(rise.charter().featureLevel()).isEqualTo(FeatureLevel.OLDEST));
         }
     }
 

@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,8 +88,10 @@ class AdviceIT {
     /** Each needs 4 Gbit/s from a to c, for which the links have 20. */
     private static String line(int index) {
         Input input = new Input("t", List.of("a"), 1, 0.1, 0, true, null, null, 7);
-        Query query =
-                new Query("q" + index, 2, 1, "t", Map.of(), null, 0, null, 30, List.of("c"), false, List.of(input));
+        Query query = Query.builder("q" + index, 2, List.of(input))
+                .tenant("t")
+                .computeSites(List.of("c"))
+                .build();
         return Json.text(new TraceLine(index / 20.0, 2, query));
     }
 }

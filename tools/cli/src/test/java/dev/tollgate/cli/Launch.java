@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** The packaged command as a process, as users run it, with its output in a file. */
@@ -73,7 +72,12 @@ final class Launch implements AutoCloseable {
     /** Its output must cross the links from that site to a. It waits for them. */
     static Query queryFrom(String site, String id) {
         Input input = new Input("", List.of(site), 1, 1, 1, true, null, List.of(site));
-        return new Query(id, 60, 1, "t", Map.of(), "a", 120, null, 600, null, false, List.of(input));
+        return Query.builder(id, 60, List.of(input))
+                .tenant("t")
+                .resultSite("a")
+                .maxWaitS(120)
+                .leaseS(600)
+                .build();
     }
 
     /** Returns the output. */

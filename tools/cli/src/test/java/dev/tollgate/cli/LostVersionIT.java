@@ -21,7 +21,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -132,7 +131,12 @@ class LostVersionIT {
 
     private static Query at(String site, String id, double cores) {
         Input pinned = new Input("", List.of(site), 0, cores, 0, false, null, List.of(site));
-        return new Query(id, 60, Query.MAX_VALUE, "t", Map.of(), site, 0, null, 60, null, false, List.of(pinned));
+        return Query.builder(id, 60, List.of(pinned))
+                .value(Query.MAX_VALUE)
+                .tenant("t")
+                .resultSite(site)
+                .leaseS(60)
+                .build();
     }
 
     private static String field(String json, String name) throws IOException {

@@ -199,8 +199,11 @@ class TenantsIT {
     /** 0.4 Gbit/s from b to a. */
     private static Query transfer(String name, int turn) {
         List<Input> inputs = List.of(Input.of(List.of("b"), 3, 1));
-        return new Query(
-                name + "@" + site(turn), 60, 1, "mover", Map.of(), null, 0, null, 600, List.of("a"), false, inputs);
+        return Query.builder(name + "@" + site(turn), 60, inputs)
+                .tenant("mover")
+                .leaseS(600)
+                .computeSites(List.of("a"))
+                .build();
     }
 
     private static String site(int turn) {

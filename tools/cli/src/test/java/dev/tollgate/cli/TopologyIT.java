@@ -23,7 +23,6 @@ import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -163,7 +162,10 @@ class TopologyIT {
         return IntStream.range(0, LONGEST_S * PER_SECOND).mapToObj(i -> {
             Input input = Input.of(List.of(sites.get(random.nextInt(3))), 0.1, 1 + random.nextInt(19));
             String id = "q" + i + "@" + sites.get(random.nextInt(3));
-            Query query = new Query(id, 2, 1, "t", Map.of(), null, 0, null, 30, sites, false, List.of(input));
+            Query query = Query.builder(id, 2, List.of(input))
+                    .tenant("t")
+                    .computeSites(sites)
+                    .build();
             return new TraceLine((double) i / PER_SECOND, random.nextDouble(4), query);
         });
     }

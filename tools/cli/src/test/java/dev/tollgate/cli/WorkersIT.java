@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -114,8 +113,12 @@ class WorkersIT {
         Files.write(
                 folder.resolve(name + ".jsonl"),
                 IntStream.range(0, 6)
-                        .mapToObj(i -> new Query(
-                                name + i, 1, 1e9, "t", Map.of(), "a", 0, null, 30, List.of("b"), false, List.of(input)))
+                        .mapToObj(i -> Query.builder(name + i, 1, List.of(input))
+                                .value(1e9)
+                                .tenant("t")
+                                .resultSite("a")
+                                .computeSites(List.of("b"))
+                                .build())
                         .map(query -> new String(Json.bytes(new TraceLine(0, 1, query)), StandardCharsets.UTF_8))
                         .toList());
         Stream<String> command = Stream.of(
@@ -139,6 +142,10 @@ class WorkersIT {
 
     private static Query atA(String id, double cores) {
         Input input = new Input("", List.of("a"), 1, cores, 0, true, null, List.of("a"));
-        return new Query(id, 60, 1e9, "t", Map.of(), null, 0, null, 600, null, false, List.of(input));
+        return Query.builder(id, 60, List.of(input))
+                .value(1e9)
+                .tenant("t")
+                .leaseS(600)
+                .build();
     }
 }

@@ -19,7 +19,6 @@ import dev.tollgate.placement.FixedCurve;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -214,6 +213,10 @@ class FlowPlannerTest {
     }
 
     private static Query query(@Nullable Double maxUsd, Input... inputs) {
-        return new Query("q", DURATION_S, 1, "t", Map.of(), "d", 0, maxUsd, 30, null, false, List.of(inputs));
+        return Query.builder("q", DURATION_S, List.of(inputs))
+                .tenant("t")
+                .resultSite("d")
+                .maxUsd(maxUsd)
+                .build();
     }
 }

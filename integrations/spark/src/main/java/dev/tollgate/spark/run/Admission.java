@@ -158,18 +158,18 @@ final class Admission {
         labels.put("expected_core_s", String.format(Locale.ROOT, "%.3f", request.expectedCoreS()));
         labels.compute("job", (key, none) -> terms.job());
         String suffix = BlockingClient.await(application.client.idSuffix(settings.home()));
-        return new Query(
-                caller.idPrefix() + "spark-" + statementId + "." + ++asked + suffix,
-                durationS,
-                terms.value(),
-                caller.tenant(),
-                labels,
-                settings.home(),
-                waitS,
-                terms.maxUsd() == null ? null : Math.max(0, terms.maxUsd() - usdBefore),
-                settings.leaseS(),
-                List.copyOf(request.computeSites()),
-                false,
-                request.inputs());
+        return Query.builder(
+                        caller.idPrefix() + "spark-" + statementId + "." + ++asked + suffix,
+                        durationS,
+                        request.inputs())
+                .value(terms.value())
+                .tenant(caller.tenant())
+                .labels(labels)
+                .resultSite(settings.home())
+                .maxWaitS(waitS)
+                .maxUsd(terms.maxUsd() == null ? null : Math.max(0, terms.maxUsd() - usdBefore))
+                .leaseS(settings.leaseS())
+                .computeSites(List.copyOf(request.computeSites()))
+                .build();
     }
 }

@@ -89,19 +89,12 @@ public final class LargeQueries {
             inputs.add(input(site, splittable, kind == Kind.JOINS ? "join" + index / 4 : ""));
         }
         Query plain = Query.of("large", DURATION_S, List.of(Input.of(List.of(name(0)), 0, 0)));
-        return new Query(
-                plain.id(),
-                DURATION_S,
-                1,
-                plain.tenant(),
-                plain.labels(),
-                name(resultSite),
-                0,
-                null,
-                plain.leaseS(),
-                null,
-                false,
-                inputs);
+        return Query.builder(plain.id(), DURATION_S, inputs)
+                .tenant(plain.tenant())
+                .labels(plain.labels())
+                .resultSite(name(resultSite))
+                .leaseS(plain.leaseS())
+                .build();
     }
 
     /** An input whose hidden placement runs at the site, up to two links from its copy. */

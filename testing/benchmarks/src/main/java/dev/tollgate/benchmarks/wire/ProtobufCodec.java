@@ -81,19 +81,13 @@ final class ProtobufCodec {
                 default -> numbers[field] = in.readDouble();
             }
         }
-        return new Query(
-                id,
-                numbers[2],
-                numbers[3],
-                tenant,
-                Map.of(),
-                resultSite,
-                numbers[6],
-                null,
-                numbers[7],
-                null,
-                false,
-                inputs);
+        return Query.builder(id, numbers[2], inputs)
+                .value(numbers[3])
+                .tenant(tenant)
+                .resultSite(resultSite)
+                .maxWaitS(numbers[6])
+                .leaseS(numbers[7])
+                .build();
     }
 
     private static Input input(CodedInputStream in) throws IOException {

@@ -9,7 +9,6 @@ import dev.tollgate.model.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -73,19 +72,12 @@ final class RandomCases {
         List<Input> inputs = IntStream.range(0, 1 + random.nextInt(6))
                 .mapToObj(index -> input())
                 .toList();
-        return new Query(
-                "q",
-                Math.max(0.001, between(20, 100)),
-                1,
-                Query.DEFAULT_TENANT,
-                Map.of(),
-                someSites(1).get(0),
-                0,
-                chance(0.2) ? rarelyZero(0.05, 5) : null,
-                Query.DEFAULT_LEASE_S,
-                chance(0.15) ? someSites(names.size() / 2 + 1) : null,
-                chance(0.1),
-                inputs);
+        return Query.builder("q", Math.max(0.001, between(20, 100)), inputs)
+                .resultSite(someSites(1).get(0))
+                .maxUsd(chance(0.2) ? rarelyZero(0.05, 5) : null)
+                .computeSites(chance(0.15) ? someSites(names.size() / 2 + 1) : null)
+                .singleSite(chance(0.1))
+                .build();
     }
 
     private Input input() {

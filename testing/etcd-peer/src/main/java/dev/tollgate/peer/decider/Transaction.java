@@ -73,8 +73,7 @@ final class Transaction {
     }
 
     static Claims claimsOf(Estate estate, Query query, Decision.Admission admission) {
-        return requireNonNull(
-                Claims.of(estate, query, admission.placement()));
+        return requireNonNull(Claims.of(estate, query, admission.placement()));
     }
 
     void stage(Operation operation) {

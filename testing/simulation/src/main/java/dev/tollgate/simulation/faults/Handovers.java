@@ -11,7 +11,6 @@ import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,7 +117,10 @@ final class Handovers {
         Link link = dice.pick(priced);
         double gb = budget * dice.scale(0.1, 0.6) / link.usdPerGb();
         Input input = new Input("", List.of(link.a()), gb, 0.1, 0, false, null, List.of(link.a(), link.b()));
-        return new Query(
-                id, 100 * gb, 1, tenant.name(), Map.of(), null, 0, null, 1, List.of(link.b()), false, List.of(input));
+        return Query.builder(id, 100 * gb, List.of(input))
+                .tenant(tenant.name())
+                .leaseS(1)
+                .computeSites(List.of(link.b()))
+                .build();
     }
 }

@@ -5,7 +5,6 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Queries of every kind, each large enough that a few of them fill a site or a link. */
@@ -45,21 +44,19 @@ final class RandomQueries {
         List<String> sites = estate.topology().sites().stream().map(Site::name).toList();
         List<String> hot = dice.chance(0.5) ? sites.subList(0, Math.min(2, sites.size())) : sites;
         double durationS = dice.scale(1, 20);
-        return new Query(
-                id,
-                orOdd(durationS, 0.001, 31_536_000),
-                orOdd(dice.chance(0.6) ? 1000 : dice.scale(0.1, 10), 0, Query.MAX_VALUE),
-                dice.pick(RandomEstate.TENANTS),
-                Map.of(),
-                dice.pick(sites),
-                dice.chance(0.3) ? dice.scale(0.2, 8) : 0,
-                dice.chance(0.05) ? orOdd(dice.scale(0.001, 0.1), 0, 1e15) : null,
-                dice.chance(0.03) ? dice.between(61, LONGEST_LEASE_S) : dice.between(1, 6),
-                dice.chance(0.3) ? dice.some(sites, 2) : null,
-                dice.chance(0.1),
-                Stream.generate(() -> input(hot, sites, durationS))
+        return Query.builder(id, orOdd(durationS, 0.001, 31_536_000), List.of())
+                .value(orOdd(dice.chance(0.6) ? 1000 : dice.scale(0.1, 10), 0, Query.MAX_VALUE))
+                .tenant(dice.pick(RandomEstate.TENANTS))
+                .resultSite(dice.pick(sites))
+                .maxWaitS(dice.chance(0.3) ? dice.scale(0.2, 8) : 0)
+                .maxUsd(dice.chance(0.05) ? orOdd(dice.scale(0.001, 0.1), 0, 1e15) : null)
+                .leaseS(dice.chance(0.03) ? dice.between(61, LONGEST_LEASE_S) : dice.between(1, 6))
+                .computeSites(dice.chance(0.3) ? dice.some(sites, 2) : null)
+                .singleSite(dice.chance(0.1))
+                .inputs(Stream.generate(() -> input(hot, sites, durationS))
                         .limit(dice.between(1, 3))
-                        .toList());
+                        .toList())
+                .build();
     }
 
     private Input input(List<String> hot, List<String> sites, double durationS) {

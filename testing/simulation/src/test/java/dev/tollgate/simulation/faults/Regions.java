@@ -70,19 +70,11 @@ final class Regions {
     Query costing(int cell, double usd) {
         List<String> ends = List.of(NAMES.get(cell) + 0, NAMES.get(cell) + 1);
         Input input = new Input("", ends.subList(0, 1), usd / 0.02, 1, 0, false, null, ends);
-        return new Query(
-                newId(cell),
-                3600,
-                1e9,
-                "default",
-                Map.of(),
-                null,
-                0,
-                null,
-                2,
-                ends.subList(1, 2),
-                false,
-                List.of(input));
+        return Query.builder(newId(cell), 3600, List.of(input))
+                .value(1e9)
+                .leaseS(2)
+                .computeSites(ends.subList(1, 2))
+                .build();
     }
 
     QueryRecord submit(Query query) {
@@ -166,8 +158,10 @@ final class Regions {
     /** One core at the second site, on data from the first at that rate. */
     Query streaming(int cell, String from, String to, double gbps) {
         Input input = new Input("", List.of(from), gbps, 1, 0, false, null, List.of(from, to));
-        return new Query(
-                newId(cell), 8, 1e9, "default", Map.of(), null, 0, null, 30, List.of(to), false, List.of(input));
+        return Query.builder(newId(cell), 8, List.of(input))
+                .value(1e9)
+                .computeSites(List.of(to))
+                .build();
     }
 
     /** Renews it every 5 s, and returns whether it may still run. */

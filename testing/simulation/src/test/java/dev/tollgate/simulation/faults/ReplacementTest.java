@@ -12,7 +12,6 @@ import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,8 +87,10 @@ class ReplacementTest {
     @Test
     void aRenewalNamesWhatIsDownAndTheHolderMovesAway() {
         Input input = new Input("", List.of("eu2"), 1, 8, 0, false, null, List.of("eu2", "eu3"));
-        Query far = new Query(
-                "old@na0", 8, 1e9, "default", Map.of(), null, 0, null, 30, List.of("eu3"), false, List.of(input));
+        Query far = Query.builder("old@na0", 8, List.of(input))
+                .value(1e9)
+                .computeSites(List.of("eu3"))
+                .build();
         assertThat(submit(far).lease().down()).isEmpty();
         int eu2 = stage.estate.siteIndex("eu2");
         int eu3 = stage.estate.siteIndex("eu3");

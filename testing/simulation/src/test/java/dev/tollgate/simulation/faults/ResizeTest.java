@@ -223,7 +223,11 @@ class ResizeTest {
         List<Input> inputs = List.of(
                 new Input("a", List.of("na1"), 70, 700 * part, 3, true, null, null),
                 new Input("b", List.of("na2", "eu1"), 130, 910 * part, 7, true, null, null));
-        return new Query(id, 600, 1e9, "default", Map.of(), "na0", 0, null, 600, null, false, inputs);
+        return Query.builder(id, 600, inputs)
+                .value(1e9)
+                .resultSite("na0")
+                .leaseS(600)
+                .build();
     }
 
     private static Query withCores(Query query, double cores) {
@@ -233,18 +237,11 @@ class ResizeTest {
     }
 
     private static Query withDurationS(Query query, double seconds) {
-        return new Query(
-                query.id(),
-                seconds,
-                query.value(),
-                query.tenant(),
-                Map.of(),
-                null,
-                0,
-                null,
-                query.leaseS(),
-                query.computeSites(),
-                false,
-                query.inputs());
+        return Query.builder(query.id(), seconds, query.inputs())
+                .value(query.value())
+                .tenant(query.tenant())
+                .leaseS(query.leaseS())
+                .computeSites(query.computeSites())
+                .build();
     }
 }

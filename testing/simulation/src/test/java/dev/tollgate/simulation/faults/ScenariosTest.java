@@ -13,7 +13,6 @@ import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -145,7 +144,11 @@ class ScenariosTest {
     /** It needs as many Gbit/s as it has gigabytes, and is worth any price. */
     private static Query move(String id, String from, String to, double gb, double cores, List<String> allowed) {
         Input input = new Input("", List.of(from), gb, cores, 0, true, null, allowed);
-        return new Query(id, 8, 1e9, "default", Map.of(), null, 0, null, 8, List.of(to), false, List.of(input));
+        return Query.builder(id, 8, List.of(input))
+                .value(1e9)
+                .leaseS(8)
+                .computeSites(List.of(to))
+                .build();
     }
 
     /** Takes down the site of a leader that has just proposed an admission or a loan, before or after the commit. */

@@ -9,7 +9,6 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What is admitted to a site that loses workers, and what its holders are told. */
@@ -57,8 +56,11 @@ class SiteHealthTest {
     void aRetiredSiteThatOnlyGetsAQuerysOutputIsStillWatched() {
         Regions regions = new Regions();
         Input input = new Input("", List.of("na0"), 0, 1, 1, false, null, List.of("na0"));
-        String id = regions.admit(
-                new Query("q@na0", 600, 1e9, "default", Map.of(), "na1", 0, null, 600, null, false, List.of(input)));
+        String id = regions.admit(Query.builder("q@na0", 600, List.of(input))
+                .value(1e9)
+                .resultSite("na1")
+                .leaseS(600)
+                .build());
         regions.editSite("na1", 10, Site.State.RETIRED);
 
         regions.stage.world.setSiteDown(1, true);

@@ -151,8 +151,13 @@ class TenantPromisesTest {
     private long spend(Stage stage) {
         for (int i = 0; i < 40; i++) {
             Input input = new Input("", List.of("na0"), 2, 1, 0, false, null, List.of("na0", "eu1"));
-            Query moved = new Query(
-                    id(stage), 60, 1e6, "mover", Map.of(), null, 8, null, 10, List.of("eu1"), false, List.of(input));
+            Query moved = Query.builder(id(stage), 60, List.of(input))
+                    .value(1e6)
+                    .tenant("mover")
+                    .maxWaitS(8)
+                    .leaseS(10)
+                    .computeSites(List.of("eu1"))
+                    .build();
             stage.submit(moved);
         }
         stage.runFor(12);

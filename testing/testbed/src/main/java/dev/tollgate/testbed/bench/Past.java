@@ -64,7 +64,7 @@ final class Past {
         return (double) checkpoint.files().stream()
                         .mapToLong(file -> file.toFile().length())
                         .sum()
-                / checkpoint.ledger().tally().admitted();
+                / checkpoint.ledger().log().tally().admitted();
     }
 
     /** Stops the replicas, and starts them again with this history. */
@@ -108,23 +108,17 @@ final class Past {
             }
             Snapshot empty = Snapshot.founding(config, 0);
             Snapshot ledger = new Snapshot(
-                    config,
-                    0,
-                    empty.epoch(),
-                    0,
-                    new Tally(1 + 2 * count, count, 0),
-                    0,
+                    new Snapshot.LogSection(
+                            empty.log().epoch(),
+                            0,
+                            new Tally(1 + 2 * count, count, 0),
+                            empty.log().progress()),
+                    empty.topology(),
+                    empty.queries(),
                     empty.loans(),
-                    empty.capacityInForce(),
-                    empty.fencedAtMs(),
+                    0,
                     List.of(),
-                    empty.progress(),
-                    empty.custody(),
-                    List.of(),
-                    empty.fencedOnMs(),
-                    List.of(),
-                    List.of(),
-                    0);
+                    List.of());
             return history.checkpoint(new Checkpoints(data), POSITION, ledger).join();
         }
     }

@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -213,18 +212,10 @@ final class Stage {
         boolean link = resource.kind() == Resource.Kind.LINK;
         Input input = new Input(
                 "", List.of(from), link ? amount / 1e6 : 0, link ? 0 : amount / 1e3, 0, false, null, List.of(from, to));
-        return new Query(
-                "claim" + ids.incrementAndGet() + "@" + submitter,
-                DURATION_S,
-                Crowd.PRICELESS,
-                Query.DEFAULT_TENANT,
-                Map.of(),
-                null,
-                0,
-                null,
-                10,
-                List.of(to),
-                false,
-                List.of(input));
+        return Query.builder("claim" + ids.incrementAndGet() + "@" + submitter, DURATION_S, List.of(input))
+                .value(Crowd.PRICELESS)
+                .leaseS(10)
+                .computeSites(List.of(to))
+                .build();
     }
 }

@@ -16,7 +16,6 @@ import dev.tollgate.testbed.faults.Saboteur.Fault;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator and single clients do in a script, by the names of sites and cells. */
@@ -37,19 +36,11 @@ final class Steps {
     /** A query that moves those gigabytes slowly over the link. */
     Query transfer(String home, String from, String to, double gb) {
         Input input = new Input("", List.of(from), gb, 0.1, 0, false, null, List.of(from, to));
-        return new Query(
-                "step" + ++ids + "@" + home,
-                3600,
-                Crowd.PRICELESS,
-                Query.DEFAULT_TENANT,
-                Map.of(),
-                null,
-                0,
-                null,
-                5,
-                List.of(to),
-                false,
-                List.of(input));
+        return Query.builder("step" + ++ids + "@" + home, 3600, List.of(input))
+                .value(Crowd.PRICELESS)
+                .leaseS(5)
+                .computeSites(List.of(to))
+                .build();
     }
 
     Reservation ask(Query query) {

@@ -37,7 +37,12 @@ final class Chain {
     static TraceLine query(double cores, double durationS, double runsS) {
         Input input = new Input("", List.of("a"), 1, cores, 0.1, true, null, null);
         return new TraceLine(
-                0, runsS, new Query("q", durationS, 1, "t", Map.of(), "b", 0, null, 30, null, false, List.of(input)));
+                0,
+                runsS,
+                Query.builder("q", durationS, List.of(input))
+                        .tenant("t")
+                        .resultSite("b")
+                        .build());
     }
 
     /** Plays the agent, until the workers know what they stand for. */

@@ -56,19 +56,17 @@ public record QueryMaker(
         String user = logged.user();
         String team = user == null ? null : teams.of(user);
         String named = team != null ? team : logged.tenant();
-        return new Query(
-                site == null || logged.id().contains("@") ? logged.id() : logged.id() + "@" + site,
-                durationS,
-                logged.value(),
-                named != null ? named : requireNonNullElse(user, Query.DEFAULT_TENANT),
-                user == null || team == null ? Map.of() : Map.of("user", user),
-                site,
-                maxWaitS,
-                null,
-                Query.DEFAULT_LEASE_S,
-                null,
-                singleSite,
-                inputs);
+        return Query.builder(
+                        site == null || logged.id().contains("@") ? logged.id() : logged.id() + "@" + site,
+                        durationS,
+                        inputs)
+                .value(logged.value())
+                .tenant(named != null ? named : requireNonNullElse(user, Query.DEFAULT_TENANT))
+                .labels(user == null || team == null ? Map.of() : Map.of("user", user))
+                .resultSite(site)
+                .maxWaitS(maxWaitS)
+                .singleSite(singleSite)
+                .build();
     }
 
     /** By table. The catalog gives the sizes that the log lacks. */

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -108,19 +107,15 @@ final class SyntheticTraffic implements Iterator<TraceLine> {
         double durationS = sizes.usualS() * StrictMath.exp(sizes.stretch() * rank) * dice.logNormal(0.4);
         durationS = rounded(Math.min(sizes.longestS(), Math.max(0.08 * sizes.usualS(), durationS)), 100);
         Pool pool = dice.chance(shape.reads().farShare()) ? catalog.everywhere() : home;
-        return new Query(
-                workload.idPrefix() + number++ + "@" + origin,
-                durationS,
-                rounded(teams.value(), 1e3),
-                tenant,
-                Map.of(),
-                origin,
-                workload.maxWaitS(),
-                null,
-                Query.DEFAULT_LEASE_S,
-                null,
-                false,
-                inputs(pool, coreSAtRankZero * StrictMath.exp(sizes.spread() * rank), durationS));
+        return Query.builder(
+                        workload.idPrefix() + number++ + "@" + origin,
+                        durationS,
+                        inputs(pool, coreSAtRankZero * StrictMath.exp(sizes.spread() * rank), durationS))
+                .value(rounded(teams.value(), 1e3))
+                .tenant(tenant)
+                .resultSite(origin)
+                .maxWaitS(workload.maxWaitS())
+                .build();
     }
 
     private List<Input> inputs(Pool pool, double coreS, double durationS) {

@@ -246,8 +246,10 @@ class AdvisorTest {
                 .mapToObj(index -> {
                     Input input =
                             new Input(table.apply(index), List.of("a"), 0.6, 1, 0, true, null, null, 1 + index % 7);
-                    Query query = new Query(
-                            "q" + index, 10, 1, "t", Map.of(), null, 0, null, 30, List.of("c"), false, List.of(input));
+                    Query query = Query.builder("q" + index, 10, List.of(input))
+                            .tenant("t")
+                            .computeSites(List.of("c"))
+                            .build();
                     return new TraceLine(index, 10, query);
                 })
                 .toList();

@@ -12,7 +12,6 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -109,19 +108,14 @@ class HindsightTest {
             List<Input> inputs = IntStream.rangeClosed(0, random.nextInt(3))
                     .mapToObj(unused -> randomInput(random, even ? 3.3 : 14))
                     .toList();
-            Query query = new Query(
-                    "q" + i,
-                    4,
-                    1 + random.nextInt(4),
-                    "t",
-                    Map.of(),
-                    NAMES.get(random.nextInt(4)),
-                    maxWaitS,
-                    null,
-                    30,
-                    random.nextInt(5) == 0 ? neighbors(random.nextInt(4)) : null,
-                    random.nextInt(5) == 0,
-                    inputs);
+            Query query = Query.builder("q" + i, 4, inputs)
+                    .value(1 + random.nextInt(4))
+                    .tenant("t")
+                    .resultSite(NAMES.get(random.nextInt(4)))
+                    .maxWaitS(maxWaitS)
+                    .computeSites(random.nextInt(5) == 0 ? neighbors(random.nextInt(4)) : null)
+                    .singleSite(random.nextInt(5) == 0)
+                    .build();
             trace.add(
                     even
                             ? new TraceLine(Math.floor(i / 10.0), 3 + random.nextInt(3), query)

@@ -1,0 +1,207 @@
+package dev.tollgate.ledger;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.Capability;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantLimit;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the records that decide an ID, and keeps the bills. An ID's first decision wins. */
+final class QueryManager {
+    private final History history;
+    private final EventWriter events;
+    private final Accounts accounts;
+    private final Spending spending;
+    private final LeaseManager leaseManager;
+    private final Leases leases;
+    private final StandingShares shares;
+    private final ReplacedLeases replaced;
+
+    QueryManager(
+            Snapshot.QuerySection stored,
+            History history,
+            EventWriter events,
+            Accounts accounts,
+            LeaseManager leaseManager) {
+        this.history = history;
+        this.events = events;
+        this.accounts = accounts;
+        this.leaseManager = leaseManager;
+        spending = new Spending(stored.spent(), accounts);
+        leases = leaseManager.leases();
+        shares = leaseManager.shares();
+        replaced = leaseManager.replaced();
+    }
+
+    void register(Handlers handlers) {
+        handlers.on(Entry.Admit.class, this::admit);
+        handlers.on(Entry.Reject.class, reject -> reject(reject.query(), reject.decision()));
+        handlers.on(Entry.Cancel.class, this::cancel);
+        handlers.always(Entry.DayBegun.class, begun -> spending.begunEverywhere(begun.day()));
+    }
+
+    Snapshot.QuerySection stored() {
+        return new Snapshot.QuerySection(spending.stored(), accounts.dateMs());
+    }
+
+    /** Follows the date of a batch. */
+    void moveTo(long timeMs) {
+        accounts.moveTo(timeMs);
+        spending.moveTo(timeMs);
+    }
+
+    private Outcome admit(Entry.Admit admit) {
+        Query query = admit.query();
+        Decision.Admission admission = admit.decision();
+        if (earlier(query.id()) instanceof Outcome.Found earlier) {
+            return earlier;
+        }
+        Claims claims = Claims.of(accounts.estate(), query, admission.placement());
+        if (claims == null) {
+            return new Outcome.Refused("the placement does not match the estate");
+        }
+        Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query);
+        if (query.replaces() != null && old == null) {
+            return new Outcome.Refused("the query that it replaces is not held by its tenant, or has another holder");
+        }
+        Snapshot.HeldLease shrunk = old != null && admit.onlyShrinks() ? old.stored() : null;
+        TenantLimit rules = accounts.estate().rulesOf(query.tenant());
+        TenantLimit tenant = shrunk == null ? rules : shrunk.shrinkingUnder(rules);
+        if (!tenant.allowsLease(query) || !tenant.allowsBill(admission.placement())) {
+            return new Outcome.Refused("it is above one of its tenant's caps");
+        }
+        long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
+        long billed = TenantClaims.microUsd(admission.placement()) - paid;
+        if (paid < 0
+                || billed < 0
+                || paid
+                        > (old == null || old.transfer == null
+                                ? 0
+                                : old.transfer.mostCreditAt(leases.clockMs(), events.timeMs()))) {
+            return new Outcome.Refused("it counts on more than was paid and not spent, or than its bill");
+        }
+        Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, billed);
+        Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
+        claims = shrunk != null
+                ? Shrink.keptOf(shrunk.claims(), claims, accounts.estate())
+                : asChosen(admit, claims, tenant, takenOver);
+        if (claims == null) {
+            return new Outcome.Refused("it keeps what was not held or is not needed, or gives nothing back");
+        }
+        String obstacle = accounts.obstacle(claims.plus(bill), takenOver);
+        if (obstacle != null) {
+            return new Outcome.Refused(obstacle);
+        }
+        leaseManager.takeOver(old, query.id(), claims);
+        if (old != null && Boolean.TRUE.equals(admit.mayBePolled())) {
+            replaced.keepUntilGivenUp(query.id());
+        }
+        spending.add(bill, events.timeMs());
+        return leaseManager.found(grant(admit, claims, old, tenant), true);
+    }
+
+    /** The claims with the pools and the former owners that the leader chose. Null if it could not choose those. */
+    private @Nullable Claims asChosen(Entry.Admit admit, Claims placed, TenantLimit tenant, Claims takenOver) {
+        Estate estate = accounts.estate();
+        Claims claims = placed.plus(
+                TenantClaims.ofPools(estate, tenant, admit.decision().placement(), admit.guaranteed()));
+        Claims carried = admit.carried();
+        if (carried == null) {
+            return claims;
+        }
+        Claims moved = carried.afterMoves(estate);
+        return Arrays.stream(carried.resources()).anyMatch(estate::isOpen)
+                        || carried.less(takenOver).size() > 0
+                        || moved.less(claims).size() > 0
+                ? null
+                : claims.less(moved).plus(carried);
+    }
+
+    private Leases.Held grant(Entry.Admit admit, Claims claims, Leases.@Nullable Held old, TenantLimit tenant) {
+        Query query = admit.query();
+        Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
+        held.decided = new Decided(query, admit.decision(), null);
+        long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
+        if (accounts.estate().has(Capability.LEASE_DETAILS)) {
+            held.transfer = Transfer.of(
+                    query,
+                    admit.decision().placement(),
+                    old == null || paid == 0 ? null : old.transfer,
+                    leases.clockMs(),
+                    events.timeMs());
+            held.run = new Run(
+                    query.tenant(),
+                    tenant.value(query),
+                    query.cores(),
+                    requireNonNullElse(admit.expectedS(), query.durationS()),
+                    leases.clockMs());
+        }
+        if (old != null && admit.onlyShrinks()) {
+            // The owners may be silent, and have agreed to all this for the old lease.
+            leases.pin(held, old.pinnedMs);
+            shares.inherit(held, old.stored());
+        }
+        replaced.tryToRestOnShares(held);
+        events.write((seq, time) -> new Event.Admit(
+                seq,
+                time,
+                query.id(),
+                query,
+                admit.decision(),
+                paid == 0 ? null : Double.valueOf(paid / 1e6),
+                admit.shrinks(),
+                old == null ? null : closedByName(claims)));
+        leaseManager.changed(held.stored());
+        return held;
+    }
+
+    /** Null for none. Events name no pools. */
+    private @Nullable Map<String, Long> closedByName(Claims claims) {
+        Estate estate = accounts.estate();
+        Map<String, Long> closed = new TreeMap<>();
+        Arrays.stream(claims.resources())
+                .filter(index ->
+                        !estate.isOpen(index) && !estate.resource(index).isPool())
+                .forEach(index -> closed.put(estate.resource(index).name(), claims.amountOf(index)));
+        return closed.isEmpty() ? null : closed;
+    }
+
+    private Leases.@Nullable Held replaceable(String id, Query next) {
+        Leases.Held held = leaseManager.live(id);
+        return held != null
+                        && requireNonNull(leaseManager.decided(held).query())
+                                .tenant()
+                                .equals(next.tenant())
+                        && held.stored().mayBeReplacedBy(next, leases.clockMs())
+                ? held
+                : null;
+    }
+
+    private Outcome reject(@Nullable Query query, Decision.Rejection rejection) {
+        if (earlier(rejection.id()) instanceof Outcome.Found earlier) {
+            return earlier;
+        }
+        events.write((seq, time) -> new Event.Reject(seq, time, rejection.id(), query, rejection));
+        return new Outcome.Found(query, new QueryRecord(rejection, null), true);
+    }
+
+    /** The record that keeps another decision out, which only a race between the leader's own entries asks for. */
+    private Outcome earlier(String id) {
+        Outcome known = leaseManager.read(id);
+        return known instanceof Outcome.Settled ? LeaseManager.found(requireNonNull(history.find(id))) : known;
+    }
+
+    private Outcome cancel(Entry.Cancel cancel) {
+        Outcome ended = leaseManager.cancel(cancel);
+        return ended instanceof Outcome.Unknown ? reject(null, Ledger.cancellation(cancel.id())) : ended;
+    }
+}
