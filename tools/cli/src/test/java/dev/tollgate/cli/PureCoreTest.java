@@ -35,6 +35,7 @@ class PureCoreTest {
         "dev.tollgate.placement..",
         "dev.tollgate.pricing..",
         "dev.tollgate.ledger..",
+        "dev.tollgate.spare..",
         "dev.tollgate.admission.."
     };
 
@@ -77,6 +78,7 @@ class PureCoreTest {
                         "dev.tollgate.placement",
                         "dev.tollgate.pricing",
                         "dev.tollgate.ledger",
+                        "dev.tollgate.spare",
                         "dev.tollgate.admission");
         PURE.check(core);
     }
