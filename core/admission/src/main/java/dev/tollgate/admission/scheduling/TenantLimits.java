@@ -1,7 +1,7 @@
 package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.state.ResourceState;
-import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Room;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
@@ -13,20 +13,18 @@ import java.util.function.ToLongFunction;
 record TenantLimits(List<ResourceState> bandwidth, List<ResourceState> budgets) {
     private static final TenantLimits NONE = new TenantLimits(List.of(), List.of());
 
-    static TenantLimits of(TenantLimit tenant, ResourceStates states) {
+    static TenantLimits of(TenantLimit tenant, Room room) {
         if (tenant.maxGbps() == null && tenant.maxDailyUsd() == null && tenant.maxMonthlyUsd() == null) {
             return NONE;
         }
         List<ResourceState> budgets = new ArrayList<>();
         for (BillingPeriod period : BillingPeriod.values()) {
             if (period.capOf(tenant) != null) {
-                budgets.add(states.named(period.budgetName(tenant.name())));
+                budgets.add(room.named(period.budgetName(tenant.name())));
             }
         }
         return new TenantLimits(
-                tenant.maxGbps() == null
-                        ? List.of()
-                        : List.of(states.named(Resource.bandwidthQuotaName(tenant.name()))),
+                tenant.maxGbps() == null ? List.of() : List.of(room.named(Resource.bandwidthQuotaName(tenant.name()))),
                 budgets);
     }
 

@@ -20,28 +20,28 @@ public final class Overdraft {
      * @param unpooled by how much more is taken of the site than of all its pools
      */
     public static Map<ResourceState, Long> byPool(
-            ResourceStates states, ResourceState site, long unpooled, ToLongFunction<ResourceState> taken) {
+            Room room, ResourceState site, long unpooled, ToLongFunction<ResourceState> taken) {
         long amount = unpooled;
-        for (ResourceState pool : states.poolsOf(site)) {
+        for (ResourceState pool : room.poolsOf(site)) {
             amount += Math.max(0, taken.applyAsLong(pool) - pool.capacity());
         }
-        return divide(states, site, amount, pool -> Math.max(0, pool.capacity() - taken.applyAsLong(pool)));
+        return divide(room, site, amount, pool -> Math.max(0, pool.capacity() - taken.applyAsLong(pool)));
     }
 
     /** The shared pool is charged with all of it, even with what it cannot bear. */
     public static Map<ResourceState, Long> divide(
-            ResourceStates states, ResourceState site, long amount, ToLongFunction<ResourceState> idle) {
-        List<ResourceState> pools = states.poolsOf(site);
+            Room room, ResourceState site, long amount, ToLongFunction<ResourceState> idle) {
+        List<ResourceState> pools = room.poolsOf(site);
         if (amount <= 0 || pools.isEmpty()) {
             return Map.of();
         }
         Map<ResourceState, Long> parts = new HashMap<>(Map.of(pools.get(0), amount));
         long owed = amount - idle.applyAsLong(pools.get(0));
-        for (Iterator<GuaranteeRaise> raises = states.ledger().raises().iterator(); owed > 0 && raises.hasNext(); ) {
+        for (Iterator<GuaranteeRaise> raises = room.ledger().raises().iterator(); owed > 0 && raises.hasNext(); ) {
             GuaranteeRaise raise = raises.next();
-            ResourceState pool = states.named(raise.pool());
+            ResourceState pool = room.named(raise.pool());
             if (pool.resource().from() == site.resource().from()
-                    && !states.estate().isLifted(pool.index)) {
+                    && !room.estate().isLifted(pool.index)) {
                 long left = idle.applyAsLong(pool) - parts.getOrDefault(pool, 0L);
                 long part = Math.min(Math.min(owed, raise.millicores()), left);
                 parts.merge(pool, part, Long::sum);
@@ -52,9 +52,9 @@ public final class Overdraft {
     }
 
     /** By how much the figure is greater for the site than for all its pools. */
-    public static long unpooled(ResourceStates states, ResourceState site, ToLongFunction<ResourceState> figure) {
+    public static long unpooled(Room room, ResourceState site, ToLongFunction<ResourceState> figure) {
         long more = figure.applyAsLong(site);
-        for (ResourceState pool : states.poolsOf(site)) {
+        for (ResourceState pool : room.poolsOf(site)) {
             more -= figure.applyAsLong(pool);
         }
         return more;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. Each group
  * of figures has one writer, and every change puts the resource up for review.
  */
-public final class ResourceState {
+public final class ResourceState implements Cloneable {
     public final int index;
 
     /** Its place among its owner's resources, which is its place in gossip. */
@@ -19,7 +19,7 @@ public final class ResourceState {
     public final boolean owned;
     public final LoanRule rule;
 
-    private final Consumer<ResourceState> onChange;
+    private Consumer<ResourceState> onChange;
     boolean changed;
 
     // From the ledger.
@@ -54,7 +54,7 @@ public final class ResourceState {
     private long stranded;
     private long overdraft;
 
-    // Only while a replacement is planned: what counts as free whatever else holds, and whether there is nothing else.
+    // Only in an overlay's copy: what counts as free whatever else holds, and whether there is nothing else.
     private long ownRoom;
     private boolean nothingElse;
 
@@ -319,13 +319,31 @@ public final class ResourceState {
         touch();
     }
 
-    void pretendReserved(long more) {
-        reserved += more;
+    ResourceState copyWithout(long released) {
+        ResourceState copy = copy();
+        copy.reserved -= released;
+        return copy;
     }
 
-    void pretendRoom(long amount, boolean only) {
-        ownRoom = Math.min(amount, healthy);
-        nothingElse = only;
+    ResourceState copyWithRoom(long amount, boolean only) {
+        ResourceState copy = copy();
+        copy.ownRoom = Math.min(amount, healthy);
+        copy.nothingElse = only;
+        return copy;
+    }
+
+    /** A change to a copy would be lost, so it fails. */
+    private ResourceState copy() {
+        try {
+            ResourceState copy = (ResourceState) super.clone();
+            copy.changed = false;
+            copy.onChange = state -> {
+                throw new IllegalStateException("A plan has changed its copy of " + state.resource.name());
+            };
+            return copy;
+        } catch (CloneNotSupportedException impossible) {
+            throw new AssertionError(impossible);
+        }
     }
 
     /** The part of the holding that may take new work. */

@@ -4,6 +4,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.waiting.RunningQueries.Forecast;
 import dev.tollgate.ledger.Claims;
@@ -13,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +57,13 @@ final class Holds {
     }
 
     /** Makes, renews or ends the hold of a query that was refused. It must fit in time, afford that, and be worth it. */
-    void consider(Attempt attempt, List<Decision.Blocker> blockers, Supplier<Claims> plan) {
+    void consider(Attempt attempt, List<Decision.Blocker> blockers, Function<Room, Claims> plan) {
         Hold old = byHolder.get(attempt);
         if (old == null && blockers.stream().noneMatch(blocker -> couldHelp(attempt, blocker))) {
             return;
         }
         giveBack(attempt);
-        Claims claims = states.without(running.allReleasedBy(attempt.waitsUntil), plan);
+        Claims claims = plan.apply(states.without(running.allReleasedBy(attempt.waitsUntil)));
         Claims lacking = claims.map((resource, amount) -> amount - states.free(resource));
         Claims needs = claims.map((resource, amount) -> canBeHeld(states.get(resource))
                         && (lacking.amountOf(resource) > 0 || (old != null && old.needs.amountOf(resource) > 0))
@@ -85,7 +86,7 @@ final class Holds {
         // The second plan is at the prices that the query will meet, when all but its own room may be taken.
         if (lacksAny
                 && isWorthIt(attempt, new Forecast(start, cost))
-                && states.without(withTheirSites(lacking, claims), plan).size() > 0) {
+                && plan.apply(states.without(withTheirSites(lacking, claims))).size() > 0) {
             take(old != null ? old : new Hold(attempt), needs, start);
         }
     }

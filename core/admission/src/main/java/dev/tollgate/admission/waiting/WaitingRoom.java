@@ -4,6 +4,7 @@ import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Claims;
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,7 @@ public final class WaitingRoom {
      *
      * @param plan what the query would take of the room as it then stands, or nothing if it would be refused
      */
-    public void holdRoom(Attempt attempt, Decision.Rejection refusal, Supplier<Claims> plan) {
+    public void holdRoom(Attempt attempt, Decision.Rejection refusal, Function<Room, Claims> plan) {
         holds.consider(attempt, refusal.blockedBy(), plan);
     }
 

@@ -1,0 +1,151 @@
+package dev.tollgate.admission.scheduling;
+
+import static dev.tollgate.admission.attempts.Attempt.State.DONE;
+
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.waiting.WaitingRoom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shares the leader's planning time: it chooses which queries are planned in each turn, and which side by side. */
+public final class PlanningTurns {
+    /** A turn plans few waiting queries, so that new ones do not wait behind those. */
+    private static final int WAITERS_PER_TURN = 8;
+
+    /** Waiting queries that are slow to plan get a quarter of the leader's time. */
+    private static final int REST_PER_PLANNING_TIME = 3;
+
+    /** Near a full resource many drafts fall, and those too are best planned again side by side. */
+    private static final int DRAFTING_ROUNDS = 3;
+
+    /** Fewer queries than this are planned in the order in which they came. */
+    private static final int CROWD = 8;
+
+    /** Of a crowd that comes together, those that take least for their value have the room first. */
+    private static final Comparator<Attempt> LEAST_BULKY = Comparator.comparingDouble(attempt -> attempt.bulk);
+
+    private final LeaderContext context;
+    private final Timeline time;
+    private final Intake intake;
+    private final WaitingRoom waitingRoom;
+    private final Drafts drafts;
+    private final Consumer<Attempt> wake;
+    private final BiConsumer<Attempt, @Nullable Plan> plan;
+
+    private long slowTurnAt = Timeline.LONG_AGO;
+    private long waitersRestUntil = Timeline.LONG_AGO;
+
+    /**
+     * @param wake takes a query out of the waiting room
+     * @param plan takes a query a step further, with its draft if it has one
+     */
+    PlanningTurns(
+            LeaderContext context,
+            Intake intake,
+            WaitingRoom waitingRoom,
+            Consumer<Attempt> wake,
+            BiConsumer<Attempt, @Nullable Plan> plan) {
+        this.context = context;
+        this.intake = intake;
+        this.waitingRoom = waitingRoom;
+        this.wake = wake;
+        this.plan = plan;
+        time = context.time();
+        drafts = new Drafts(context);
+    }
+
+    long nextDue() {
+        long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
+        long due = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
+        return Math.max(due, plansFrom());
+    }
+
+    /** One turn of planning: new queries in fair order, and then some that have waited. */
+    public void planSome() {
+        if (time.now() < plansFrom()) {
+            return;
+        }
+        long before = context.outbox().stopwatch();
+        if (!intake.isEmpty() && !context.proposals().backedUp()) {
+            planArrivals(intake.takeTurn());
+        }
+        if (waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
+            planWaiters();
+        }
+        if (context.outbox().stopwatch() - before > 2 * Intake.TURN) {
+            slowTurnAt = time.now();
+        }
+    }
+
+    /** A plan rests on the topology, and its bill on the date. */
+    private long plansFrom() {
+        return Math.max(context.peers().behindUntil(), context.calendar().knownFrom());
+    }
+
+    /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */
+    public boolean plansAreSlow() {
+        return time.now() - slowTurnAt < Timeline.SECOND;
+    }
+
+    private void planArrivals(List<Attempt> due) {
+        due.removeIf(attempt -> attempt.is(DONE));
+        if (due.size() >= CROWD) {
+            due.sort(LEAST_BULKY);
+        }
+        long turnEnds = context.outbox().stopwatch() + Intake.TURN;
+        List<Attempt> left = due;
+        for (int round = 0; round < DRAFTING_ROUNDS && drafts.make(left, turnEnds); round++) {
+            left = bookDrafts(left);
+        }
+        for (int place = 0; place < left.size(); place++) {
+            long before = context.outbox().stopwatch();
+            if (before > turnEnds && (place > 0 || left.size() < due.size())) {
+                intake.putBack(left.subList(place, left.size()));
+                return;
+            }
+            Attempt attempt = left.get(place);
+            plan.accept(attempt, null);
+            attempt.planningTime = context.outbox().stopwatch() - before;
+            intake.planned(attempt, attempt.planningTime);
+        }
+    }
+
+    /** Returns those that had no draft, or whose draft has fallen. */
+    private List<Attempt> bookDrafts(List<Attempt> drafted) {
+        List<Attempt> left = new ArrayList<>();
+        for (int place = 0; place < drafted.size(); place++) {
+            Attempt attempt = drafted.get(place);
+            Plan draft = drafts.standing(place);
+            if (draft == null) {
+                left.add(attempt);
+            } else {
+                plan.accept(attempt, draft);
+                intake.planned(attempt, attempt.planningTime);
+            }
+        }
+        return left;
+    }
+
+    /** One at a time, so that each sees what those before it have left. */
+    private void planWaiters() {
+        long took = 0;
+        for (int planned = 0; planned < WAITERS_PER_TURN && took < Intake.TURN; planned++) {
+            Attempt attempt = context.proposals().backedUp() ? null : waitingRoom.next();
+            if (attempt == null) {
+                break;
+            }
+            long before = context.outbox().stopwatch();
+            wake.accept(attempt);
+            plan.accept(attempt, null);
+            attempt.planningTime = context.outbox().stopwatch() - before;
+            took += attempt.planningTime;
+        }
+        waitersRestUntil = time.now() + (took < Intake.TURN ? 0 : REST_PER_PLANNING_TIME * took);
+    }
+}

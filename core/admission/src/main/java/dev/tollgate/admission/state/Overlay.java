@@ -1,0 +1,75 @@
+package dev.tollgate.admission.state;
+
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.LedgerView;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A room in which altered copies stand in for some resources. It serves one plan, since the copies follow no change. */
+final class Overlay implements Room {
+    private final Room base;
+    private final @Nullable ResourceState[] copies;
+    private final boolean drainsAreOver;
+
+    private Overlay(Room base, boolean drainsAreOver) {
+        this.base = base;
+        this.drainsAreOver = drainsAreOver;
+        copies = new ResourceState[base.count()];
+    }
+
+    static Room of(Room base, Claims claims, BiFunction<ResourceState, Long, ResourceState> alter) {
+        if (claims.size() == 0) {
+            return base;
+        }
+        Overlay overlay = new Overlay(base, base.drainsAreOver());
+        for (int claim = 0; claim < claims.size(); claim++) {
+            int resource = claims.resources()[claim];
+            overlay.copies[resource] = alter.apply(overlay.get(resource), claims.amounts()[claim]);
+        }
+        return overlay;
+    }
+
+    /** It is for a query that shrinks, which may stay at a draining site. */
+    static Room only(Room base, Claims claims) {
+        Overlay overlay = new Overlay(base, true);
+        for (int resource = 0; resource < base.count(); resource++) {
+            overlay.copies[resource] = base.get(resource).copyWithRoom(claims.amountOf(resource), true);
+        }
+        return overlay;
+    }
+
+    @Override
+    public LedgerView ledger() {
+        return base.ledger();
+    }
+
+    @Override
+    public int count() {
+        return copies.length;
+    }
+
+    @Override
+    public ResourceState get(int resource) {
+        ResourceState copy = copies[resource];
+        return copy == null ? base.get(resource) : copy;
+    }
+
+    @Override
+    public List<ResourceState> poolsOf(ResourceState site) {
+        List<ResourceState> pools = base.poolsOf(site);
+        return pools.isEmpty()
+                ? pools
+                : pools.stream().map(pool -> get(pool.index)).toList();
+    }
+
+    @Override
+    public SpareDemand spareDemand() {
+        return base.spareDemand();
+    }
+
+    @Override
+    public boolean drainsAreOver() {
+        return drainsAreOver;
+    }
+}

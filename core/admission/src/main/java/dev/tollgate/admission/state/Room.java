@@ -1,0 +1,78 @@
+package dev.tollgate.admission.state;
+
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.Estate;
+import dev.tollgate.placement.AvailableCapacity;
+import java.util.List;
+
+/**
+ * The resources as a planner sees them. A plan often supposes that some claims have ended. It does so through an
+ * {@link Overlay}, so planning never changes the leader's state, and several threads can plan at once.
+ */
+public interface Room extends AvailableCapacity {
+    /** What is committed. */
+    LedgerView ledger();
+
+    int count();
+
+    ResourceState get(int resource);
+
+    /** The shared one first. There are none unless it is a site with guarantees. */
+    List<ResourceState> poolsOf(ResourceState site);
+
+    SpareDemand spareDemand();
+
+    default Estate estate() {
+        return ledger().estate();
+    }
+
+    default ResourceState named(String resource) {
+        return get(estate().resourceIndex(resource));
+    }
+
+    /** As if those claims had been released. */
+    default Room without(Claims claims) {
+        return Overlay.of(this, claims, ResourceState::copyWithout);
+    }
+
+    /** As if at least those amounts were free. */
+    default Room withAtLeast(Claims claims) {
+        return Overlay.of(this, claims, (state, amount) -> state.copyWithRoom(amount, false));
+    }
+
+    /** As if nothing ran, and of sites and links only those amounts were free. */
+    default Room withOnly(Claims claims) {
+        return Overlay.only(this, claims);
+    }
+
+    @Override
+    default long capacity(int resource) {
+        return get(resource).capacity();
+    }
+
+    @Override
+    default long used(int resource) {
+        return get(resource).used();
+    }
+
+    @Override
+    default long ownUse(int resource) {
+        return get(resource).need();
+    }
+
+    @Override
+    default long aboveFloors(int resource) {
+        return spareDemand().total(resource);
+    }
+
+    @Override
+    default long free(int resource) {
+        return get(resource).free();
+    }
+
+    @Override
+    default boolean reachable(int resource) {
+        return get(resource).reachable();
+    }
+}
