@@ -28,6 +28,13 @@ def until(holds: Callable[[], object]) -> None:
         time.sleep(0.05)
 
 
+def lives(pid: int) -> bool:
+    try:
+        return "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+
+
 @pytest.fixture
 def world(monkeypatch: pytest.MonkeyPatch) -> Iterator[World]:
     with World(monkeypatch) as made:

@@ -4,6 +4,8 @@ No work outlives its lease, no lease outlives its holder, no loss is hidden, and
 """
 
 import json
+import os
+import shlex
 import signal
 import subprocess
 import sys
@@ -12,9 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
+from unittest.mock import ANY
 
 import pytest
-from conftest import LONGEST_WAIT_S, TOLLGATE, until
+from conftest import LONGEST_WAIT_S, TOLLGATE, lives, until
 
 from tollgate import Client, Query
 
@@ -31,6 +34,9 @@ CASES = {
     "it is cancelled and ends before it renews": (LONG_S, "start works cancel finish fails", "cancelled"),
     "it is cancelled and works on": (SHORT_S, "start works cancel fails", "cancelled"),
     "it is frozen past its lease": (SHORT_S, "start works freeze expires finish thaw fails", "expired"),
+    "its machine is suspended past its lease": (LONG_S, "may_suspend start works suspend fails", ANY),
+    "it is frozen, and its machine is suspended":
+        (LONG_S, "may_suspend start works freeze suspend watchdog_acts thaw fails", ANY),
     "a twin comes": (LONG_S, "start works start fails finish succeeds", "completed"),
     "a twin is stopped": (LONG_S, "fill start waits start joins stop fails free works finish succeeds", "completed"),
     "another resumes it": (SHORT_S, "start works resume works_alone finish succeeds fails", "completed"),
@@ -51,6 +57,9 @@ class Life:
         self.file = folder / f"{kind}.json"
         self.file.write_text(json.dumps(self.query))
         self.holders: list[subprocess.Popen[str]] = []
+        self.uptime = folder / f"{kind}.uptime"
+        self.command_pid = folder / f"{kind}.pid"
+        self.environment = dict(os.environ)
         stack.callback(self.cancel)
 
     def asking(self, cores: float, lease_s: float) -> Query:
@@ -72,13 +81,15 @@ class Life:
         return record.lease_state or {"reject": "rejected", "pending": "waiting"}[record.decision]
 
     def launch(self, kind: str, *more: str) -> None:
-        job = ["--", "sh", "-c", "echo working; read line"]
+        job = ["--", "sh", "-c", f"echo $$ >{shlex.quote(str(self.command_pid))}; echo working; read line"]
         commands: dict[str, list[Any]] = {
             "java": ["java", "-XX:TieredStopAtLevel=1", "-cp", class_path(self.classes), "Holder", self.url, self.file],
             "python": [sys.executable, HOLDERS / "holder.py", self.url, self.file],
             "run": [TOLLGATE, "run", "--patience", str(LONGEST_WAIT_S), "--url", self.url, self.file, *job],
         }
-        holder = subprocess.Popen([*commands[kind], *more], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        holder = subprocess.Popen(
+            [*commands[kind], *more], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=self.environment
+        )
         self.stack.callback(self.stack.enter_context(holder).kill)
         self.holders.append(holder)
 
@@ -133,6 +144,19 @@ class Life:
     def thaw(self) -> None:
         self.holders[-1].send_signal(signal.SIGCONT)
 
+    def may_suspend(self) -> None:
+        self.uptime.write_text("0.00 0.00\n")
+        self.environment |= {"LD_PRELOAD": str(self.classes / "suspend.so"), "UPTIME": str(self.uptime)}
+
+    def suspend(self) -> None:
+        with self.uptime.open("r+") as uptime:
+            uptime.write(f"{2 * LONG_S}.00 0.00\n")
+
+    def watchdog_acts(self) -> None:
+        """Only `run` has one."""
+        if self.kind == "run":
+            until(lambda: not lives(int(self.command_pid.read_text())))
+
     def expires(self) -> None:
         until(lambda: self.state() == "expired")
 
@@ -159,6 +183,7 @@ def classes(nodes: list[dict[str, Any]], tmp_path_factory: pytest.TempPathFactor
     subprocess.run(
         ["javac", "-proc:none", "-cp", class_path(folder), "-d", folder, HOLDERS / "Holder.java"], check=True
     )
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", folder / "suspend.so", HOLDERS / "suspend.c"], check=True)
     return folder
 
 

@@ -35,6 +35,7 @@ class Reservation:
         self._over = False
         self._work_must_stop = False
         self._replacing = False
+        self._renew_at = 0.0
         self._take(held)
 
     @property
@@ -84,6 +85,7 @@ class Reservation:
         finally:
             with self._changed:
                 self._replacing = False
+                self._renew_at = 0.0
                 self._changed.notify_all()
         # The cluster keeps the old query's room until it knows that the holder has heard.
         self._release(replaced, "complete", None, self._holders.release_deadline())
@@ -170,9 +172,10 @@ class Reservation:
     def _renew(self) -> None:
         while True:
             with self._changed:
-                if not self._over:
-                    # Two thirds of the promise are left for retries.
-                    _clock.wait(self._changed, _clock.now() + max(LEAST_GAP_S, self.remaining_s / 3))
+                # Two thirds of the promise are left for retries.
+                self._renew_at = _clock.now() + max(LEAST_GAP_S, self.remaining_s / 3)
+                while not self._over and _clock.now() < self._renew_at:
+                    _clock.wait(self._changed, self._renew_at)
                 if not self.may_run:
                     return
                 query_id, deadline = self.id, self._promised_until

@@ -46,6 +46,25 @@ class LeaseTest extends ClientRig {
     }
 
     @Test
+    void aHolderThatWakesFromASuspendPastItsLeaseIsToldAtOnce() {
+        first.script = (op, id) -> FakeNode.held(id, 600);
+        Reservation reservation = client().blocking().reserve(query("q").withLeaseS(600));
+        loop.suspend(601_000);
+        assertThat(reservation.mayRun()).isFalse();
+        loop.pass(200);
+        assertThat(reservation.lost()).isCompletedWithValue(Reservation.TOO_LATE);
+    }
+
+    @Test
+    void aHolderThatWakesFromASuspendWithinItsLeaseRenewsAtOnce() {
+        first.script = (op, id) -> FakeNode.held(id, 600);
+        Reservation reservation = client().blocking().reserve(query("q").withLeaseS(600));
+        loop.suspend(590_000);
+        loop.pass(1000);
+        assertThat(reservation.remaining()).isGreaterThan(Duration.ofSeconds(590));
+    }
+
+    @Test
     void thePromiseCountsFromWhenTheRequestWasSent() {
         first.script = (op, id) -> first.after(1000, FakeNode.held(id, 30));
         assertThat(client().blocking().reserve(query("q")).remaining()).isLessThan(Duration.ofSeconds(29));

@@ -14,6 +14,7 @@ final class VirtualLoop implements Loop {
     private final Queue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atUs).thenComparingLong(Task::number));
     private long nowUs = 1_000_000_000;
+    private long suspendedUs;
     private long added;
     private boolean running;
 
@@ -31,9 +32,14 @@ final class VirtualLoop implements Loop {
         nowUs += millis * 1000;
     }
 
+    /** The clock moves on and the timers do not, as in a machine that is suspended. */
+    void suspend(long millis) {
+        suspendedUs += millis * 1000;
+    }
+
     @Override
     public long micros() {
-        return nowUs;
+        return nowUs + suspendedUs;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.clock.BootClock;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.sizing.Sizes;
 import io.vertx.core.Future;
@@ -85,16 +86,16 @@ public final class RouterServer implements AutoCloseable {
     private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, RouterLeases leases)
             throws IOException {
         Duration startTimeout = Duration.ofMillis((long) (config.startTimeoutS() * 1000));
-        StartGate gate = new StartGate(watches.keySet(), System::nanoTime);
+        StartGate gate = new StartGate(watches.keySet(), BootClock::nanos);
         for (RouterConfig.Cluster cluster : config.clusters()) {
             Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);
             watches.put(
-                    cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, System::nanoTime));
+                    cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, BootClock::nanos));
         }
         Sizes sizes = new Sizes(config.sizesFile() == null ? null : folder.resolve(config.sizesFile()));
         LeaseIds ids = new LeaseIds(config.clusters().get(0).url() + " "
                 + read(folder, config.security().authority()));
-        StrayLeases strays = new StrayLeases(leases, ids, watches, System::nanoTime);
+        StrayLeases strays = new StrayLeases(leases, ids, watches, BootClock::nanos);
         Router router =
                 new Router(config, catalog, leases, ids, sizes, gate, watches, switchedOn(config.gateway(), folder));
         try {

@@ -4,6 +4,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.leader.Leader;
+import dev.tollgate.clock.BootClock;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.replica.raft.Consensus;
@@ -48,7 +49,7 @@ final class LeaderThread implements AutoCloseable {
     final long originMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
 
     private final Inbox inbox = new Inbox();
-    private final long originNanos = System.nanoTime();
+    private final long originNanos = BootClock.nanos();
     private final AtomicLong lostEpoch = new AtomicLong(NO_EPOCH);
     private final Consensus consensus;
     private final Founder founder;
@@ -212,7 +213,7 @@ final class LeaderThread implements AutoCloseable {
     }
 
     private long nowMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - originNanos);
+        return TimeUnit.NANOSECONDS.toMicros(BootClock.nanos() - originNanos);
     }
 
     /** Answers nothing more but refusals. It does not wait. */

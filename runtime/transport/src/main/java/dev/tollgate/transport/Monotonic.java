@@ -1,16 +1,18 @@
 package dev.tollgate.transport;
 
-/** The clock for timeouts, which setting the time of day does not move. */
+import dev.tollgate.clock.BootClock;
+
+/** The clock for timeouts and promised time. Setting the date does not move it, and it counts a suspend. */
 public final class Monotonic {
-    private static final long START_NANOS = System.nanoTime();
+    private static final long START_NANOS = BootClock.nanos();
 
     private Monotonic() {}
 
     public static long micros() {
-        return (System.nanoTime() - START_NANOS) / 1000;
+        return (BootClock.nanos() - START_NANOS) / 1000;
     }
 
     public static long millis() {
-        return (System.nanoTime() - START_NANOS) / 1_000_000;
+        return (BootClock.nanos() - START_NANOS) / 1_000_000;
     }
 }

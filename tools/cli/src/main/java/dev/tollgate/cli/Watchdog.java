@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.clock.BootClock;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -21,6 +22,7 @@ final class Watchdog implements AutoCloseable {
     private static final long POLL_MS = 50;
     private static final int POLLS_PER_LISTING = 10;
     private static final long GRACE_MS = 1000;
+    private static final String READY_AT = "ready at ";
     private static final String WATCH = "watch ";
     private static final Pattern COMMAND_LINE =
             Pattern.compile("\0" + Pattern.quote(Watchdog.class.getName()) + "\0(\\d{13,18})\0");
@@ -31,10 +33,15 @@ final class Watchdog implements AutoCloseable {
 
     private final Process process;
     private final PrintStream orders;
+
+    /** How far its clock is ahead of this process's, at least. The two differ by the suspends before it started. */
+    private final long aheadMs;
+
     private long toldMs;
 
-    private Watchdog(Process process) {
+    private Watchdog(Process process, long aheadMs) {
         this.process = process;
+        this.aheadMs = aheadMs;
         orders = new PrintStream(process.getOutputStream(), true, StandardCharsets.UTF_8);
     }
 
@@ -58,13 +65,25 @@ final class Watchdog implements AutoCloseable {
                 .redirectError(Redirect.DISCARD);
         builder.environment().keySet().removeIf(name -> name.matches(".*JAVA(_TOOL)?_OPTIONS"));
         Process started = builder.start();
-        for (int letter = 0; letter != '\n'; ) {
-            letter = started.getInputStream().read();
+        String line;
+        do {
+            line = readLine(started); // The JVM may print warnings first.
+        } while (!line.startsWith(READY_AT));
+        return new Watchdog(started, Long.parseLong(line.substring(READY_AT.length())) - nowMs());
+    }
+
+    /** It reads no further, since {@link #hasStoppedTheCommand} looks for more. */
+    private static String readLine(Process watchdog) throws IOException {
+        StringBuilder line = new StringBuilder();
+        while (true) {
+            int letter = watchdog.getInputStream().read();
             if (letter < 0) {
                 throw new IOException("The process that watches the command has ended as it started.");
+            } else if (letter == '\n') {
+                return line.toString();
             }
+            line.append((char) letter);
         }
-        return new Watchdog(started);
     }
 
     /** The mark that a process watches, if its {@code /proc/PID/cmdline} shows it to be a watchdog. */
@@ -81,7 +100,7 @@ final class Watchdog implements AutoCloseable {
     void allow(long fromMs, Duration left) {
         long untilMs = fromMs + left.toMillis();
         if (untilMs - toldMs > POLL_MS || toldMs == 0) {
-            orders.println(untilMs);
+            orders.println(untilMs + aheadMs);
             toldMs = untilMs;
         }
     }
@@ -118,7 +137,8 @@ final class Watchdog implements AutoCloseable {
         });
         reader.setDaemon(true);
         reader.start();
-        System.out.println("ready");
+        System.out.print(READY_AT);
+        System.out.println(nowMs());
         boolean due = false;
         for (int turn = 0; !due; turn++) {
             Thread.sleep(POLL_MS);
@@ -135,8 +155,7 @@ final class Watchdog implements AutoCloseable {
         family.stop(Duration.ofMillis(Math.min(GRACE_MS, untilMs.get() - POLL_MS - nowMs())));
     }
 
-    /** On Linux, macOS and Windows all processes of a machine share this clock. */
     static long nowMs() {
-        return System.nanoTime() / 1_000_000;
+        return BootClock.nanos() / 1_000_000;
     }
 }
