@@ -5,6 +5,7 @@ No work outlives its lease, no lease outlives its holder, no loss is hidden, and
 
 import json
 import os
+import select
 import shlex
 import signal
 import subprocess
@@ -124,7 +125,13 @@ class Life:
 
     def works_alone(self) -> None:
         self.works()
-        assert self.holders[0].poll() is not None
+        first = self.holders[0]
+        assert first.stdout
+        if self.kind == "run":
+            assert not lives(int(self.command_pid.read_text()))
+        else:
+            # It has printed "stopped", or ended.
+            assert select.select([first.stdout], [], [], 0)[0]
 
     def finish(self) -> None:
         print(file=self.holders[-1].stdin, flush=True)

@@ -1,7 +1,6 @@
 """The keeping of a lease, in virtual time."""
 
 from collections.abc import Callable
-from contextlib import suppress
 
 import pytest
 from virtual import BUSY, Answer, World, ended, held, usual
@@ -122,35 +121,38 @@ def test_a_resume_waits_for_the_decision_and_then_for_the_earlier_holder(world: 
         assert world.node.ops.count("renew") >= 10
 
 
-def test_a_resume_that_a_later_one_overtakes_does_not_run(world: World) -> None:
+def test_a_resume_that_a_later_one_overtakes_does_not_run_and_says_so(world: World) -> None:
     world.node.script = lambda op, key: held(key, resumed={"holder": "later", "wait_s": 5})
     with pytest.raises(NotAdmitted, match="held by another"), world.client().resume("q"):
         pytest.fail("it ran")
+    assert world.node.first_bodies["cancel", "q"] == world.node.first_bodies["resume", "q"]
 
 
 @pytest.mark.parametrize("renewals_get_through", [True, False])
-def test_a_holder_whose_query_is_resumed_loses_it_and_ends_nothing(world: World, renewals_get_through: bool) -> None:
+def test_a_holder_whose_query_is_resumed_says_when_it_has_stopped(world: World, renewals_get_through: bool) -> None:
     def script(op: str, key: str) -> Answer:
         if op == "renew" and not renewals_get_through:
             return BUSY
         return held(key) if op == "submit" else held(key, resumed={"holder": "later", "wait_s": 0})
 
+    def work(_: Reservation) -> None:
+        world.sleep(40)
+        assert world.node.endings == []
+
     world.node.script = script
-    lose(world, "resumed" if renewals_get_through else "in time", lambda _: world.sleep(40))
-    assert world.node.endings == []
+    lose(world, "resumed" if renewals_get_through else "in time", work)
+    holder = world.node.first_bodies["submit", "q"]["labels"]["tollgate.holder"]
+    assert world.node.endings == ["cancel q"]
+    assert world.node.first_bodies["cancel", "q"] == {"holder": holder}
 
 
-@pytest.mark.parametrize(
-    ("ending", "detail"),
-    [
-        ("complete", "holder: is not a known field. Check its spelling against: actual."),
-        ("cancel", "This path takes no body, and would ignore this one. Send none."),
-    ],
-)
-def test_a_node_that_knows_no_holders_is_asked_again_without_one(world: World, ending: str, detail: str) -> None:
-    refusals: list[Answer] = [(400, {"detail": detail})]
-    world.node.script = lambda op, key: refusals.pop() if op == ending and refusals else usual(op, key)
-    with suppress(ZeroDivisionError), world.client().reserve(query()):
-        if ending == "cancel":
-            raise ZeroDivisionError
-    assert world.node.endings == [f"{ending} q"] * 2
+def test_a_resume_starts_within_a_second_of_the_earlier_holders_ending(world: World) -> None:
+    stopped_at = world.now + 2.5
+
+    def script(op: str, key: str) -> Answer:
+        resumed = {**world.node.first_bodies["resume", key], "wait_s": 25 if world.now < stopped_at else 0}
+        return usual(op, key) if op == "complete" else held(key, resumed=resumed)
+
+    world.node.script = script
+    with world.client().resume("q"):
+        assert stopped_at <= world.now <= stopped_at + 1

@@ -9,8 +9,6 @@ from .errors import Conflict, Refused
 from .model import Query, Record
 
 HOLDER_LABEL = "tollgate.holder"
-# How a node of the last release refuses an ending's holder. Nothing can be resumed while one is in service.
-KNOWS_NO_HOLDERS = ("holder: is not a known field", "takes no body")
 
 
 class Answer(NamedTuple):
@@ -58,8 +56,6 @@ class Calls:
         """With a holder's name it ends nothing that another has resumed, however late it arrives."""
         body = {name: value for name, value in (("actual", actual), ("holder", holder)) if value}
         reply = self._about("POST", query_id, "/" + ending, body or None, deadline)
-        if holder and reply.status == 400 and any(words in reply.detail for words in KNOWS_NO_HOLDERS):
-            return self.end(query_id, ending, actual, deadline)
         return record_of(reply, 200)
 
     def _decided(self, method: str, query_id: str, action: str, body: object, wait_s: object) -> Reply:

@@ -16,6 +16,8 @@ from .model import Query
 
 DEFAULT_LEASE_S = 30
 LEAST_GAP_S = 0.1
+# A resume's wait ends as soon as the earlier holder says that it has stopped.
+LONGEST_POLL_GAP_S = 1
 LEAST_TIME_TO_REPEAT_S = 5
 RETRY_S = 1
 # After this a release is left to the lease's expiry, so that an outage does not hold up the caller's own error.
@@ -69,19 +71,28 @@ class Holders:
             with suppress(TollgateError):
                 withdraw(self.release_deadline())
             raise
-        return _own(answer, holder)
+        return self._own(answer, holder)
 
     def resume(self, query_id: str) -> Held:
         """Renews the lease until no earlier holder is promised any of it."""
         holder = secrets.token_hex(8)
-        answer = _own(self.calls.resume(query_id, holder), holder).answer
+        answer = self._own(self.calls.resume(query_id, holder), holder).answer
         while (wait_s := answer.record.resume_wait_s) or _is_mostly_spent(answer):
-            _clock.sleep(max(LEAST_GAP_S, min(wait_s, answer.record.remaining_s / 3)))
-            answer = _own(self.calls.renew(query_id, self.calls.deadline()), holder).answer
+            _clock.sleep(max(LEAST_GAP_S, min(wait_s, LONGEST_POLL_GAP_S, answer.record.remaining_s / 3)))
+            answer = self._own(self.calls.renew(query_id, self.calls.deadline()), holder).answer
         return Held(answer, holder)
 
     def release_deadline(self) -> float:
         return min(self.calls.deadline(), _clock.now() + RELEASE_PATIENCE_S)
+
+    def _own(self, answer: Answer, holder: str) -> Held:
+        if answer.record.resumed_by not in (None, holder):
+            # Its successor waits until this caller, which will never start, says so.
+            with suppress(TollgateError):
+                self.calls.end(answer.record.id, "cancel", None, self.release_deadline(), holder)
+        elif answer.record.held:
+            return Held(answer, holder)
+        raise NotAdmitted(answer.record)
 
     def _name_for(self, query_id: str, fixed: str | None) -> str:
         """A call under the name of one that failed takes its place, however it came by that name."""
@@ -130,12 +141,6 @@ class Holders:
             return if_unknown
         live = record.decision == "pending" or (record.held and not record.resumed_by)
         return live and self.calls.first_holder(query_id, deadline) == holder
-
-
-def _own(answer: Answer, holder: str) -> Held:
-    if not answer.record.held or answer.record.resumed_by not in (None, holder):
-        raise NotAdmitted(answer.record)
-    return Held(answer, holder)
 
 
 def _is_mostly_spent(answer: Answer) -> bool:

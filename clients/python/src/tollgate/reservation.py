@@ -79,7 +79,6 @@ class Reservation:
         except NotAdmitted as refusal:
             if refusal.record.reason == "not_held":
                 with self._changed:
-                    self._released = True
                     self._lose("The lease has ended, or another holder has resumed the query.")
             raise
         finally:
@@ -87,7 +86,7 @@ class Reservation:
                 self._replacing = False
                 self._renew_at = 0.0
                 self._changed.notify_all()
-        # The cluster keeps the old query's room until it knows that the holder has heard.
+        # The cluster keeps the old query's room until its holder says that it has left it.
         self._release(replaced, "complete", None, self._holders.release_deadline())
 
     def stop_renewing(self) -> None:
@@ -114,20 +113,12 @@ class Reservation:
         self._heed(record)
 
     def _cancel(self, deadline: float) -> None:
+        """After a resume or a replacement by another, this only tells the cluster that the work has stopped."""
         if os.getpid() != self._pid or self._released:
             return
         with self._changed:
             self._lose_if_late()
             self._end(ENDED)
-        if _clock.now() >= self._promised_until:
-            # Another holder may be running it by now.
-            try:
-                record = self._calls.get(self.id, deadline)
-            except TollgateError as fault:
-                LOG.warning("%s could not be released, and will expire: %s", self.id, fault)
-                return
-            if record and record.resumed_by not in (None, self._holder):
-                return
         self._release(self.id, "cancel", None, deadline)
 
     def _give_up(self, deadline: float) -> None:
@@ -196,7 +187,6 @@ class Reservation:
         if not record.held:
             self._lose(_ended(record))
         elif record.resumed_by not in (None, self._holder):
-            self._released = True
             self._lose(RESUMED)
         elif not self._over:
             self._promise.until = self._promised_until = max(self._promised_until, promised_until)

@@ -25,6 +25,7 @@ public final class Holder {
             System.out.println("working");
             CompletableFuture<String> line = CompletableFuture.supplyAsync(new Scanner(System.in)::nextLine);
             CompletableFuture.anyOf(line, reservation.lost()).join();
+            System.out.println("stopped");
         }
         System.exit(reservation.lost().isDone() ? 75 : 0);
     }

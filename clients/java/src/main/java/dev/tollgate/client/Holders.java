@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class Holders {
     private static final String CLOSED = "The client was closed.";
 
+    /** A resume's wait ends as soon as the earlier holder says that it has stopped. */
+    private static final double LONGEST_POLL_GAP_S = 1;
+
     private final TollgateClient client;
     private final Loop loop;
     private final Dispatcher dispatcher;
@@ -55,7 +58,7 @@ final class Holders {
         CompletableFuture<Reservation> decided = submit.answer.thenCompose(reply -> reply.status() == 409
                 // Without the holder's name, only a different query conflicts.
                 ? client.submit(Holder.unnamed(query)).thenApply(record -> Reservation.ofAnother(client, record))
-                : withFreshLease(named, holder, reply, submit));
+                : withFreshLease(named, holder, reply, submit).thenApply(Reservation::yieldingIfResumed));
         // A caller that names the holder itself may repeat the call in another process.
         return start(
                 handout,
@@ -191,10 +194,10 @@ final class Holders {
                 || resumed == null
                 || !reservation.kept()
                 || (resumed.waitS() == 0 && reservation.remaining().toMillis() > lease.remainingS() * 500)) {
-            alone.complete(reservation);
+            alone.complete(reservation.yieldingIfResumed());
             return;
         }
-        double gapS = Math.min(resumed.waitS(), lease.remainingS() / 3);
+        double gapS = Math.min(Math.min(resumed.waitS(), LONGEST_POLL_GAP_S), lease.remainingS() / 3);
         loop.after(Math.max(LeaseKeeper.LEAST_GAP_US, (long) (gapS * 1e6)), () -> {
             // The earlier holder may still be running, so a caller that has left leaves the lease to expire.
             if (!handout.isDone()) {

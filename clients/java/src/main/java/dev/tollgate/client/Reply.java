@@ -67,11 +67,6 @@ record Reply(int status, @Nullable Object body, String detail, double retryAfter
         return status == Exchange.NO_REPLY || status == 408 || status == 429 || status >= 500;
     }
 
-    /** Whether a node of the last release refused an ending's holder. Nothing can be resumed while one is in service. */
-    boolean knowsNoHolders() {
-        return status == 400 && (detail.contains("holder: is not a known field") || detail.contains("takes no body"));
-    }
-
     TollgateException refusal() {
         String why = status == 409 && body != null ? "The ID belongs to a different query. Use a new ID." : detail;
         return new TollgateException(status, why, record());

@@ -13,9 +13,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
@@ -29,6 +29,10 @@ public final class Reservation implements AutoCloseable {
     private final @Nullable String holder;
 
     private final CompletableFuture<String> lost = new CompletableFuture<>();
+
+    /** Whether it was promised time, and has not yet told the cluster that it has stopped. */
+    private final AtomicBoolean promised = new AtomicBoolean();
+
     private volatile boolean own;
     private volatile QueryRecord record;
     private volatile long promisedUntilUs;
@@ -47,6 +51,7 @@ public final class Reservation implements AutoCloseable {
         this.holder = holder;
         this.record = record;
         own = !isResumedByAnother(record);
+        promised.set(record.held());
         extendPromise(record, askedUs);
         if (!own) {
             abandon();
@@ -56,6 +61,7 @@ public final class Reservation implements AutoCloseable {
     static Reservation ofAnother(TollgateClient client, QueryRecord record) {
         Reservation reservation = new Reservation(client, null, record, 0);
         reservation.own = false;
+        reservation.promised.set(false);
         reservation.abandon();
         return reservation;
     }
@@ -131,7 +137,7 @@ public final class Reservation implements AutoCloseable {
             lose(TOO_LATE);
         }
         boolean wasKept = kept();
-        return end(() -> client.endAs(holder, Op.COMPLETE, id(), actual)).thenApply(latest -> {
+        return end(Op.COMPLETE, actual).thenApply(latest -> {
             Lease lease = latest.lease();
             if (wasKept && lease != null && lease.state() != Lease.State.COMPLETED) {
                 lost.complete(own ? ended(lease) : RESUMED);
@@ -141,7 +147,7 @@ public final class Reservation implements AutoCloseable {
     }
 
     public CompletableFuture<QueryRecord> cancel() {
-        return end(() -> client.endAs(holder, Op.CANCEL, id(), null));
+        return end(Op.CANCEL, null);
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
@@ -151,7 +157,8 @@ public final class Reservation implements AutoCloseable {
 
     /**
      * Completes the query, or the last of those that replaced it, and waits for the answer. One that has been ended or
-     * abandoned is left alone, and one that was lost is cancelled with no wait.
+     * abandoned is left alone, and one that was lost is cancelled with no wait. Stop the work first: this tells the cluster
+     * that its room may go to others.
      */
     @Override
     public void close() {
@@ -216,6 +223,14 @@ public final class Reservation implements AutoCloseable {
         });
     }
 
+    /** For a caller that has not started, and never will if another has resumed the query meanwhile. */
+    Reservation yieldingIfResumed() {
+        if (!own) {
+            var unused = cancel();
+        }
+        return this;
+    }
+
     /** The holder is gone, or about to be. */
     CompletableFuture<QueryRecord> giveUp(String why) {
         lose(why);
@@ -225,9 +240,7 @@ public final class Reservation implements AutoCloseable {
     private void succeededBy(Reservation next) {
         if (next.kept()) {
             successor = next;
-            abandon();
-            // The cluster keeps this one's room until it knows that the holder has heard.
-            var unused = client.complete(id(), null).thenApply(latest -> record = latest);
+            var unused = end(Op.COMPLETE, null);
         } else if (next.record.decision() instanceof Decision.Rejection no
                 && no.reason().equals(Reasons.NOT_HELD)) {
             own = false;
@@ -235,24 +248,27 @@ public final class Reservation implements AutoCloseable {
         }
     }
 
-    /** Once its promise has run out, another holder may be running the query, and must not be disturbed. */
-    private CompletableFuture<QueryRecord> end(Supplier<CompletableFuture<QueryRecord>> ending) {
+    private CompletableFuture<QueryRecord> end(Op ending, @Nullable Actual actual) {
         whileKept.set(null);
-        if (!own || !record.held()) {
-            return CompletableFuture.completedFuture(record);
+        boolean untold = promised.getAndSet(false);
+        if (own && record.held()) {
+            return client.holders.beforeClosing(
+                    client.endAs(holder, ending, id(), actual).thenApply(latest -> {
+                        own = !isResumedByAnother(latest);
+                        record = latest;
+                        return latest;
+                    }));
         }
-        CompletableFuture<QueryRecord> ended = holder == null || client.loop.micros() < promisedUntilUs
-                ? ending.get()
-                : client.get(id()).thenCompose(found -> {
-                    QueryRecord latest = found.record();
-                    own = latest == null || !isResumedByAnother(latest);
-                    return own ? ending.get() : CompletableFuture.completedFuture(latest);
-                });
-        return client.holders.beforeClosing(ended.thenApply(latest -> {
-            own = !isResumedByAnother(latest);
-            record = latest;
-            return latest;
-        }));
+        if (untold && isSuperseded()) {
+            // The cluster keeps this holder's room, or has its successor wait, until it hears this or the time is up.
+            var unused = client.holders.beforeClosing(client.endAs(holder, ending, id(), null));
+        }
+        return CompletableFuture.completedFuture(record);
+    }
+
+    /** A replacement's admission completes the query that it replaces. */
+    private boolean isSuperseded() {
+        return !own || (record.lease() != null && record.lease().state() == Lease.State.COMPLETED);
     }
 
     private boolean isResumedByAnother(QueryRecord latest) {

@@ -132,9 +132,7 @@ public final class TollgateClient implements AutoCloseable {
     CompletableFuture<QueryRecord> endAs(@Nullable String holder, Op op, String id, @Nullable Actual actual) {
         return dispatcher
                 .ask(Call.ending(op, id, actual, holder == null ? NO_NAME : holder))
-                .thenCompose(reply -> reply.knowsNoHolders()
-                        ? end(op, id, actual)
-                        : CompletableFuture.completedFuture(reply.anyRecord()));
+                .thenApply(Reply::anyRecord);
     }
 
     private CompletableFuture<QueryRecord> end(Op op, String id, @Nullable Actual actual) {

@@ -13,13 +13,10 @@ import dev.tollgate.model.Reasons;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** No lease outlives its holder, no loss is hidden, and there is one holder at a time. */
 class HolderTest extends ClientRig {
@@ -184,7 +181,7 @@ class HolderTest extends ClientRig {
     }
 
     @Test
-    void norIsAnUnheardAdmissionThatItsCallerTakesUpAsShared() {
+    void anUnheardAdmissionThatItsCallerTakesUpAsSharedIsNotWithdrawn() {
         TollgateClient client =
                 client(options -> options.withUrls(List.of(first.url())).withPatience(Duration.ofSeconds(1)));
         first.script = (op, id) -> FakeNode.problem(503, 0);
@@ -217,7 +214,7 @@ class HolderTest extends ClientRig {
     }
 
     @Test
-    void aHolderWhoseReplacementIsNotHeldHasLostItsLeaseAndEndsNothing() {
+    void aHolderWhoseReplacementIsNotHeldHasLostItsLeaseAndEndsOnlyItsOwnPromise() {
         try (Reservation reservation = client().blocking().reserve(query("q"))) {
             Decision no = new Decision.Rejection("grown", Reasons.NOT_HELD, false, null, List.of(), "Resumed.");
             first.script = (op, id) -> Future.succeededFuture(new FakeNode.Answer(200, new QueryRecord(no, null), 0));
@@ -225,37 +222,42 @@ class HolderTest extends ClientRig {
             assertThat(reservation.lost()).isDone();
         }
         loop.pass(1000);
-        assertThat(first.endings()).isEmpty();
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"));
     }
 
     @Test
-    void aResumeThatALaterOneOvertakesMayNotRun() {
+    void aResumeThatALaterOneOvertakesMayNotRunAndSaysSo() {
         first.script = (op, id) -> resumed(id, op.equals("resume") ? first.resumedBy.get(id) : "later", 5);
         try (Reservation overtaken = client().blocking().resume("q")) {
             assertThat(overtaken.mayRun()).isFalse();
             assertThat(overtaken.heldByAnother()).isTrue();
         }
-        assertThat(first.endings()).isEmpty();
+        loop.pass(1000);
+        assertThat(first.endedBy).containsExactly(first.resumedBy.get("q"));
     }
 
     @Test
-    void aHolderWhoseQueryIsResumedLosesItAndEndsNothing() {
+    void aHolderWhoseQueryIsResumedLosesItAndSaysWhenItHasStopped() {
         Reservation reservation = client().blocking().reserve(query("q"));
         first.script = (op, id) -> resumed(id, "later", 20);
         assertThat(loop.await(reservation.lost())).contains("resumed");
         assertThat(reservation.mayRun()).isFalse();
+        loop.pass(1000);
+        assertThat(first.endings()).as("before the work has stopped").isEmpty();
         loop.await(reservation.cancel());
-        assertThat(first.endings()).isEmpty();
+        loop.pass(1000);
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"));
     }
 
     @Test
-    void aHolderThatSleptThroughAResumeEndsNothing() {
+    void aHolderThatSleptThroughAResumeEndsOnlyItsOwnPromise() {
         Reservation reservation = client().blocking().reserve(query("q"));
         loop.freeze(60_000);
         first.script = (op, id) -> resumed(id, "later", 0);
         reservation.close();
         assertThat(reservation.lost()).isDone();
-        assertThat(first.endings()).isEmpty();
+        loop.pass(1000);
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"));
     }
 
     @Test
@@ -279,19 +281,32 @@ class HolderTest extends ClientRig {
         assertThat(shared.heldByAnother()).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "COMPLETED, 'holder: is not a known field. Check its spelling against: actual.'",
-        "CANCELLED, 'This path takes no body, and would ignore this one. Send none.'"
-    })
-    void aNodeThatKnowsNoHoldersIsAskedAgainWithoutOne(Lease.State state, String detail) {
+    @Test
+    void aHolderWhoseQueryAnotherReplacedSaysOnceThatItHasStopped() {
         Reservation reservation = client().blocking().reserve(query("q"));
-        first.script = (op, id) -> first.endedBy.size() > 1
-                ? FakeNode.record(200, id, new Lease(state, 0))
-                : Future.succeededFuture(new FakeNode.Answer(400, Map.of("detail", detail), 0));
-        loop.await(state == Lease.State.COMPLETED ? reservation.complete(null) : reservation.cancel());
-        assertThat(first.endedBy).containsExactly(firstHolderOf("q"), "");
-        assertThat(reservation.lost()).isNotDone();
+        first.script = (op, id) -> FakeNode.record(409, id, new Lease(Lease.State.COMPLETED, 0));
+        loop.await(reservation.lost());
+        assertThat(first.endings()).as("before the work has stopped").isEmpty();
+        reservation.close();
+        reservation.close();
+        loop.pass(1000);
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"));
+    }
+
+    @Test
+    void aSubmitterThatIsResumedBeforeItStartsSaysSoAtOnce() {
+        first.script = (op, id) -> resumed(id, "later", 20);
+        assertThat(client().blocking().reserve(query("q")).mayRun()).isFalse();
+        loop.pass(1000);
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"));
+    }
+
+    @Test
+    void aResumeStartsWithinASecondOfTheEarlierHoldersEnding() {
+        long stoppedUs = loop.micros() + 2_500_000;
+        first.script = (op, id) -> resumed(id, first.resumedBy.get(id), loop.micros() < stoppedUs ? 25 : 0);
+        assertThat(client().blocking().resume("q").mayRun()).isTrue();
+        assertThat(loop.micros()).isBetween(stoppedUs, stoppedUs + 1_100_000);
     }
 
     private String firstHolderOf(String id) {
