@@ -90,7 +90,9 @@ sealed interface Fact {
             long decision,
             Lease.@Nullable State state,
             long remainingUs,
-            boolean mayRun)
+            boolean mayRun,
+            Lease.@Nullable Resumed resumed,
+            long slackUs)
             implements Fact {
         static Seen of(String clock, long slackUs, Exchange exchange) {
             QueryRecord record = exchange.record();
@@ -106,17 +108,26 @@ sealed interface Fact {
                     digest(record == null ? null : record.decision()),
                     lease == null ? null : lease.state(),
                     lease == null ? 0 : (long) (lease.remainingS() * 1e6),
-                    exchange.mayRun());
+                    exchange.mayRun(),
+                    lease == null ? null : lease.resumed(),
+                    slackUs);
         }
 
         /**
          * A replaced query ends for its holder once that hears of the replacement's admission, and no sooner. So to the
-         * old ID, an exchange about the new one is like a completion that is sent then, or never.
+         * old ID, an answer that shows the new one is like a completion that is sent as it arrives. A request that got
+         * no such answer shows nothing.
          */
         Seen toReplaced(String old) {
-            boolean hears = state != null || op == Exchange.Op.RENEW || op == Exchange.Op.COMPLETE;
-            long heardUs = hears ? sentUs : Long.MAX_VALUE;
-            return new Seen(old, clock, Exchange.Op.COMPLETE, heardUs, heardUs, 0, ABSENT, ABSENT, null, 0, false);
+            long heardUs = state == null ? Long.MAX_VALUE : answeredUs - 2 * slackUs;
+            return new Seen(
+                    old, clock, Exchange.Op.COMPLETE, heardUs, heardUs, 0, ABSENT, ABSENT, null, 0, false, null, 0);
+        }
+
+        /** Null for the query's first holder. */
+        @Nullable
+        String holder() {
+            return resumed == null ? null : resumed.holder();
         }
 
         boolean showsEnded() {

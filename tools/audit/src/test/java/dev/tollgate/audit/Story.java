@@ -71,6 +71,11 @@ final class Story {
         reply(op, id, sent, answered, 200, new QueryRecord(decisions.get(id), new Lease(Lease.State.HELD, remainingS)));
     }
 
+    void resumed(Op op, String id, long sent, long answered, String holder, double waitS) {
+        Lease lease = new Lease(Lease.State.HELD, 30, List.of(), new Lease.Resumed(holder, waitS));
+        reply(op, id, sent, answered, 200, new QueryRecord(decisions.get(id), lease));
+    }
+
     void ended(Op op, String id, long sent, long answered, Lease.State state) {
         reply(op, id, sent, answered, 200, new QueryRecord(decisions.get(id), new Lease(state, 0)));
     }

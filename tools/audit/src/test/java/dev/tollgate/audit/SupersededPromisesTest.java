@@ -1,0 +1,70 @@
+package dev.tollgate.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.Exchange;
+import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Lease;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Planted faults in which a replacement or a resume ends a promise whose holder has not heard, beside sound twins. */
+class SupersededPromisesTest {
+    private final Story story = new Story();
+
+    @BeforeEach
+    void promiseTheWholeSiteFor30Seconds() {
+        story.admit("old@a", 10);
+        story.held(Op.SUBMIT, "old@a", 0, 10, 30);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RENEW", "COMPLETE"})
+    void aRequestAboutAReplacementThatGetsNoAnswerDoesNotEndTheOldPromise(Op op) throws IOException {
+        replaceAndGiveTheRoomAwayAt(2000);
+        story.reply(op, "new@a", 1000, 1500, Exchange.NO_REPLY, null);
+        assertThat(story.violations()).singleElement().asString().contains("entitled to 20000 of a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1900, 0", "2100, 1"})
+    void theOldPromiseLastsUntilTheAnswerAboutItsReplacementArrives(long answered, int violations) throws IOException {
+        replaceAndGiveTheRoomAwayAt(2000);
+        story.held(Op.RENEW, "new@a", 1000, answered, 30);
+        assertThat(story.violations()).hasSize(violations);
+    }
+
+    @Test
+    void aResumeThatDoesNotWaitOutTheFirstHoldersPromiseIsCaught() throws IOException {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 0);
+        assertThat(story.violations())
+                .containsExactly("1: old@a let second start while an earlier holder was still promised time");
+    }
+
+    @Test
+    void aNewHolderMayStartOnceTheFirstPromiseHasRunOut() throws IOException {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
+        story.resumed(Op.RENEW, "old@a", 30_400, 30_410, "second", 0);
+        assertThat(story.violations()).isEmpty();
+    }
+
+    @Test
+    void anEarlierHoldersEndingLeavesTheLeaseHeldAndLetsTheNewOneStart() throws IOException {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
+        story.resumed(Op.CANCEL, "old@a", 2000, 2010, "second", 0);
+        story.resumed(Op.RENEW, "old@a", 3000, 3010, "second", 0);
+        assertThat(story.violations()).isEmpty();
+    }
+
+    private void replaceAndGiveTheRoomAwayAt(long answered) {
+        story.release("old@a", Lease.State.COMPLETED);
+        story.admit("east", Fixtures.query("new@a", "a", 0).withReplaces("old@a"), "a");
+        story.reply(Op.SUBMIT, "new@a", 20, 30, 202, null);
+        story.admit("other@a", 10);
+        story.held(Op.SUBMIT, "other@a", answered - 10, answered, 30);
+    }
+}
