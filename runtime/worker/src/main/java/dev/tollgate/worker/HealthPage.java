@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's URL. It serves {@code /health} alone, and takes no orders. */
+/** A worker's URL. It serves {@code /health} and {@code /live}, and takes no orders. */
 final class HealthPage {
     private static final int IDLE_S = 30;
 
@@ -34,8 +34,10 @@ final class HealthPage {
     }
 
     private static void serve(HttpServerRequest request, boolean counted) {
-        if (!request.path().equals("/health")) {
-            reply(request, 404, "A worker serves only /health. Call a replica or an agent.");
+        if (request.path().equals("/live")) {
+            reply(request, 200, "ok");
+        } else if (!request.path().equals("/health")) {
+            reply(request, 404, "A worker serves only /health and /live. Call a replica or an agent.");
         } else if (counted) {
             reply(request, 200, "ok");
         } else {
