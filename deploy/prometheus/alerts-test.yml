@@ -52,6 +52,22 @@ tests:
           - {labels: '{alertname="TollgateSiteUnreachable", resource="fra"}', value: 1}
           - {labels: '{alertname="TollgateLinkUnreachable", resource="ams>fra"}', value: 1}
 
+  - name: a site whose workers stopped before its agents, beside a retired site
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate", node="ams-agent-1"}', values: 1x5}
+      - {series: 'tollgate_resource_reachable{resource="fra"}', values: 0x5}
+      - {series: 'tollgate_resource_capacity{resource="fra"}', values: 0x5}
+      - {series: 'tollgate_resource_configured{resource="fra"}', values: 9x5}
+      - {series: 'tollgate_resource_reachable{resource="old"}', values: 0x5}
+      - {series: 'tollgate_resource_capacity{resource="old"}', values: 0x5}
+      - {series: 'tollgate_resource_configured{resource="old"}', values: 0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TollgateSiteUnreachable", resource="fra"}', value: 1}
+
   - name: traffic that is well for half an hour, and then is not
     interval: 30s
     input_series:

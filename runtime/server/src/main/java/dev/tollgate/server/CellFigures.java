@@ -68,6 +68,7 @@ final class CellFigures {
                 ofCell("live_queries", "Admitted queries whose lease is held", report.live()),
                 ofCell("waiting_queries", "Queries that have no decision yet", report.waiting()),
                 ofResources("capacity", "Healthy millicores or kbit/s", owned, index -> report.capacity()[index]),
+                ofResources("configured", "Millicores or kbit/s, healthy or not", owned, this::configured),
                 ofResources("price", "The owner's present price", owned, index -> report.price()[index]),
                 ofResources("reachable", "0 if its probes go unanswered", owned, i -> report.reachable()[i] ? 1 : 0),
                 gauge(
@@ -82,6 +83,10 @@ final class CellFigures {
                                 .map(loan -> point(
                                         (double) loan.amount(),
                                         cell.add("resource", loan.resource()).add("borrower", loan.borrower())))));
+    }
+
+    private double configured(int resource) {
+        return (double) estate.resource(resource).capacity();
     }
 
     private MetricSnapshot ofCell(String name, String help, long value) {

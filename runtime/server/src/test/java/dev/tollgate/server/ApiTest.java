@@ -235,6 +235,7 @@ class ApiTest {
                 .doesNotContain("tollgate_cell_");
         String leader = eu.get("/metrics").text();
         assertThat(leader).contains("tollgate_resource_capacity{cell=\"eu\",resource=\"fra\"} 100000");
+        assertThat(leader).contains("tollgate_resource_configured{cell=\"eu\",resource=\"fra\"} 100000");
         assertThat(leader).containsPattern("(?m)^tollgate_disk_free_bytes [1-9]");
         assertThat((agent + leader).lines()).allMatch(line -> line.startsWith("#") || line.startsWith("tollgate_"));
     }
