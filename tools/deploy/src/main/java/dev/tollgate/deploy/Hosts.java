@@ -28,7 +28,14 @@ public record Hosts(
         Map<String, List<String>> sites,
         Map<String, Map<String, String>> overLink,
         @Nullable Boolean reroutes) {
-    private static final Pattern DNS_NAME = Pattern.compile("(?=.{1,253}$)(?=.*[A-Za-z])[A-Za-z0-9][A-Za-z0-9.-]*");
+    private static final String LABEL = "[A-Za-z0-9](?:[A-Za-z0-9-]{0,61}[A-Za-z0-9])?";
+
+    /**
+     * The names that both TLS and a URL take. The JDK drops a final dot before it compares a name with a certificate, and
+     * its URIs have no host if the last of several labels begins with a digit.
+     */
+    private static final Pattern DNS_NAME =
+            Pattern.compile("(?=.{1,253}$)(?=.*[A-Za-z])(?:(?:" + LABEL + "\\.)+(?=[A-Za-z]))?" + LABEL);
 
     public Hosts {
         sites = requireNonNullElse(sites, Map.of());
@@ -102,7 +109,10 @@ public record Hosts(
 
     private static void checkHost(String field, @Nullable String host) {
         if (host == null || !(IPAddress.isValid(host) || DNS_NAME.matcher(host).matches())) {
-            throw new InvalidInputException(field, "has '" + host + "'. Give a host name or IP address, with no port.");
+            throw new InvalidInputException(
+                    field,
+                    "has '" + host + "'. Give a host name or IP address, with no port. A name must not end with a dot,"
+                            + " and its last part must begin with a letter.");
         }
     }
 }
