@@ -16,7 +16,11 @@ def cell_replicas: {"tollgate.dev/role": "replica", "tollgate.dev/cell": .cell};
 def site_agents: {"tollgate.dev/role": "agent", "tollgate.dev/site": .site};
 def manifest(api; kind; name): {apiVersion: api, kind: kind, metadata: {name: name, namespace}};
 
-def secret($files): manifest("v1"; "Secret"; .service) + {data: $files[.host]};
+def secret($files):
+  ([$files[.host][] | rtrimstr("=") | rtrimstr("=") | length * 3 / 4 | floor] | add) as $bytes
+  | if $bytes > 1048576 then
+      refuse("the Secret \(.service) would have \($bytes) bytes, and Kubernetes takes 1 MiB. Its node's file holds the founding topology, so found the cluster with fewer sites or links, and add the rest once it runs.")
+    else manifest("v1"; "Secret"; .service) + {data: $files[.host]} end;
 
 # A replica becomes ready only by talking to the others, so its name must resolve before that.
 def service: manifest("v1"; "Service"; .service) + {
@@ -49,7 +53,9 @@ def container($data_dir): {
   name: "node",
   image: $image,
   # A replica deletes its founding ticket, which lies beside its configuration. A Secret is read-only.
-  command: ["sh", "-c", "ln -sf /etc/tollgate/* /run/tollgate/ && exec /opt/tollgate/bin/tollgate node --config \"$0\"",
+  # The links are made once, and revoked.json joins the Secret only at the first revocation, so its link is made ahead.
+  command: ["sh", "-c",
+    "ln -sf /etc/tollgate/* /run/tollgate/ && ln -sf /etc/tollgate/revoked.json /run/tollgate/ && exec /opt/tollgate/bin/tollgate node --config \"$0\"",
     "/run/tollgate/\(.name).json"],
   resources: {requests: {cpu: "2", memory: "4Gi"}, limits: {memory: "4Gi"}},
   securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: ["ALL"]}},

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -97,6 +97,35 @@ const PROMISES = {
       }
     },
     plant: (manifests) => Object.assign(first(manifests, "replica").files, { "eu-replica-1.found": "" }),
+  },
+  "a Secret's configuration means what the kit's does, without its layout": {
+    check(manifests) {
+      for (const { config, files, set } of nodesOf(manifests)) {
+        const name = `${config.name}.json`;
+        assert.deepEqual(config, JSON.parse(readFileSync(join(work, `kit/hosts/${set.metadata.name}.tollgate.svc`, name))));
+        assert.doesNotMatch(atob(files[name]), /\n| {2}/);
+      }
+    },
+    plant(manifests) {
+      const { config, files } = first(manifests, "agent");
+      files[`${config.name}.json`] = btoa(JSON.stringify(config, null, 2));
+    },
+  },
+  "a running node sees the first revocation beside its authority": {
+    check(manifests) {
+      const { container, config } = first(manifests, "agent");
+      const root = mkdtempSync(join(work, "pod"));
+      const inRoot = (text) => text.replace(/\/(etc|run)\/tollgate/g, `${root}/$1`);
+      for (const folder of ["etc", "run"]) mkdirSync(join(root, folder));
+      writeFileSync(join(root, "etc", config.security.authority), "");
+      execFileSync("sh", ["-c", inRoot(container.command[2]).replace(/exec .*/, "true")]);
+      writeFileSync(join(root, "etc/revoked.json"), "later");
+      assert.equal(readFileSync(join(inRoot(container.command.at(-1)), "../revoked.json"), "utf8"), "later");
+    },
+    plant(manifests) {
+      const { command } = first(manifests, "agent").container;
+      command[2] = command[2].replace(/ln -sf \S*revoked.json \S* &&/, "");
+    },
   },
   "every peer's address leads to that peer's pod, ready or not": {
     check(manifests) {
@@ -212,6 +241,13 @@ for (const [promise, { check, plant }] of Object.entries(PROMISES)) {
     assert.throws(() => check(broken));
   });
 }
+
+test("a Secret that Kubernetes would not take is refused", () => {
+  const { metadata } = ofKind(render("large", 8), "Secret")[0];
+  appendFileSync(join(work, `large/hosts/${metadata.name}.tollgate.svc/authority.pem`), "#".repeat(1 << 20));
+  const again = () => execFileSync(join(HOME, "deploy/kubernetes/render"), ["large", "i"], { cwd: work, stdio: "pipe" });
+  assert.throws(again, /Kubernetes takes 1 MiB/);
+});
 
 test("hosts that Kubernetes cannot serve are refused", () => {
   assert.throws(() => render("crowded", 1), /share the hosts/);
