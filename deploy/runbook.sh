@@ -21,7 +21,8 @@ on() {
   local host
   host=$(url_of "$1") || { echo "kit/cluster.json has no node $1." >&2; return 2; }
   host=${host#https://}
-  ssh -n "root@${host%:*}" "${@:2}"
+  host=${host%:*}
+  ssh -n "root@${host//[][]/}" "${@:2}" # ssh takes an IPv6 address without a URL's brackets.
 }
 
 # health NODE...: says why each is not ready, and fails if any is not.

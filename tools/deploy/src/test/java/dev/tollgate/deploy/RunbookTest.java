@@ -36,16 +36,27 @@ class RunbookTest {
         assertThat(roll("", "eu-replica")).endsWith("Stopped at eu-agent.");
     }
 
+    @Test
+    void onGivesSshAnIpv6AddressWithoutBrackets() throws Exception {
+        assertThat(run(". \"$0\"; ssh() { echo \"$2\"; }; on six true; on us-agent true", "", ""))
+                .containsExactly("root@2001:db8::1", "root@us-agent");
+    }
+
     private List<String> roll(String fenced, String down) throws Exception {
+        return run(SCRIPT, fenced, down);
+    }
+
+    private List<String> run(String script, String fenced, String down) throws Exception {
         Path kit = Files.createDirectories(folder.resolve("kit"));
         Files.writeString(kit.resolve("operator.token"), "token");
         Files.writeString(kit.resolve("cluster.json"), """
                 {"nodes": [{"name": "us-agent", "role": "agent", "cell": "us", "url": "https://us-agent:1"},
+                           {"name": "six", "role": "relay", "cell": "us", "url": "https://[2001:db8::1]:1"},
                            {"name": "eu-agent", "role": "agent", "cell": "eu", "url": "https://eu-agent:1"},
                            {"name": "eu-replica", "role": "replica", "cell": "eu", "url": "https://eu-replica:1"}]}
                 """);
         String runbook = Path.of("../../deploy/runbook.sh").toAbsolutePath().toString();
-        Process bash = new ProcessBuilder("bash", "-c", SCRIPT, runbook, fenced, down)
+        Process bash = new ProcessBuilder("bash", "-c", script, runbook, fenced, down)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .start();

@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the loop of docs/deployment.md, with a folder for the host and nothing for ssh. */
 @Timeout(120)
@@ -22,11 +24,8 @@ class StepsTest {
     @Test
     void takingTheStepsAgainLeavesTheTicketAtItsHost() throws Exception {
         Programs.require(Files.isExecutable(Path.of("/usr/bin/rsync")), "rsync");
-        Matcher loop = Pattern.compile("(?s)while read -r step.*?done < steps")
-                .matcher(Files.readString(Path.of("../../docs/deployment.md")));
-        assertThat(loop.find()).isTrue();
         String local = "set -e; ssh() { :; }\n"
-                + loop.group().replace("root@$host:/etc/tollgate/", "etc/").replace("--chown=tollgate:tollgate", "");
+                + loop().replace("root@[$host]:/etc/tollgate/", "etc/").replace("--chown=tollgate:tollgate", "");
         Files.createDirectories(folder.resolve("kit"));
         Files.createFile(folder.resolve("kit/r.json"));
         Files.createFile(FoundingTicket.of(folder.resolve("kit"), "r"));
@@ -41,5 +40,28 @@ class StepsTest {
             assertThat(folder.resolve("etc/r.found")).exists();
             assertThat(folder.resolve("kit/r.found")).doesNotExist();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2001:db8::1", "192.0.2.1", "n1.example.test"})
+    void rsyncAsksSshForTheBareHost(String host) throws Exception {
+        Programs.require(Files.isExecutable(Path.of("/usr/bin/rsync")), "rsync");
+        Files.createDirectories(folder.resolve("kit"));
+        Files.createFile(folder.resolve("kit/r.found"));
+        Files.writeString(folder.resolve("steps"), "copy " + host + " kit\nfound " + host + " kit/r.found\n");
+        // rsync calls it with: -l USER HOST COMMAND...
+        Files.writeString(folder.resolve("ssh"), "echo \"$3\" >> asked");
+        new ProcessBuilder("bash", "-c", loop().replace("rsync ", "rsync -e 'sh ./ssh' "))
+                .directory(folder.toFile())
+                .start()
+                .waitFor();
+        assertThat(Files.readAllLines(folder.resolve("asked"))).containsExactly(host, host);
+    }
+
+    private static String loop() throws Exception {
+        Matcher loop = Pattern.compile("(?s)while read -r step.*?done < steps")
+                .matcher(Files.readString(Path.of("../../docs/deployment.md")));
+        assertThat(loop.find()).isTrue();
+        return loop.group();
     }
 }
