@@ -18,6 +18,10 @@ public record Folder(
         List<String> sites,
         @Nullable List<String> allowedSites,
         boolean aggregatesMayLeave) {
+    public boolean hasCopies() {
+        return sites.size() > 1;
+    }
+
     /** Such as {@code file:/lake/a/} or {@code hdfs://nn/lake/a/}. */
     public static String normal(Path path) {
         URI uri = path.toUri();

@@ -1,11 +1,15 @@
 package dev.tollgate.spark.plan;
 
+import dev.tollgate.spark.PlacementException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
@@ -16,9 +20,12 @@ import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.ThreadUtils;
+import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.util.Try;
 
 /** The files that one step of a plan reads, after partition pruning. */
 public final class Scan {
@@ -62,11 +69,15 @@ public final class Scan {
         }
     }
 
+    /** They wait for the file system, and need little processor time. */
+    private static final int THREADS = 32;
+
     final FileSourceScanExec step;
     boolean keepsPartitions;
 
     private final List<File> files = new ArrayList<>();
     private final List<Shard> shards = new ArrayList<>();
+    private @Nullable Map<String, Long> modifiedMs;
 
     Scan(FileSourceScanExec step, Folders folders) {
         this.step = step;
@@ -108,6 +119,40 @@ public final class Scan {
     /** Spark's own scan, with more options. */
     public FileSourceScanExec readAll(Map<String, String> options) {
         return read(files, options);
+    }
+
+    /**
+     * The time of the driver's copy of each file that has several, by its {@link Folder#normal} path. It asks once for all sites.
+     * Spark's list cannot say: it may be older than the file, and Delta's has the times in its log.
+     */
+    public synchronized Map<String, Long> modifiedMs() {
+        if (modifiedMs == null) {
+            HadoopFsRelation table = step.relation();
+            Configuration conf = table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
+            List<Path> copied = shards.stream()
+                    .filter(shard -> shard.folder().hasCopies())
+                    .flatMap(shard -> shard.files().stream())
+                    .map(file -> file.status().getPath())
+                    .toList();
+            List<Try<Long>> times = Scala.list(ThreadUtils.parmap(
+                    Scala.seq(copied), "tollgate-versions", THREADS, file -> Try.apply(() -> modifiedMs(file, conf))));
+            Map<String, Long> byPath = new HashMap<>();
+            for (int i = 0; i < copied.size(); i++) {
+                byPath.put(Folder.normal(copied.get(i)), times.get(i).get());
+            }
+            modifiedMs = byPath;
+        }
+        return modifiedMs;
+    }
+
+    private static long modifiedMs(Path file, Configuration conf) {
+        try {
+            return file.getFileSystem(conf).getFileStatus(file).getModificationTime();
+        } catch (IOException fault) {
+            throw new PlacementException(
+                    "The driver listed " + file + ", but cannot find it now. Run REFRESH TABLE. " + fault.getMessage(),
+                    fault);
+        }
     }
 
     List<Shard> shards() {

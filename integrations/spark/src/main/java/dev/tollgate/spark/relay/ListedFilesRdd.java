@@ -3,7 +3,11 @@ package dev.tollgate.spark.relay;
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folder;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
@@ -12,34 +16,27 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.util.SerializableConfiguration;
+import org.apache.spark.util.TaskCompletionListener;
 import scala.collection.Iterator;
 
 /**
  * A scan of files that may not be the ones which the driver listed, since it reads another copy or through a relay. Spark
- * would take a shorter file for the whole, and can be told to skip a missing one, so a copy that lags would lose rows.
+ * would read whatever is there, and can be told to skip a missing file. So each must have the driver's version, which is its
+ * length and its modification time, both before and after it is read.
  */
 public final class ListedFilesRdd extends RDD<InternalRow> {
     private static final long serialVersionUID = 1;
 
-    private static final String MODIFIED = "tollgate.modified.";
-
     private final RDD<InternalRow> scan;
     private final SerializableConfiguration conf;
+    private final Map<String, Long> modifiedMs;
 
-    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf) {
+    /** {@code modifiedMs} has the time of each file that has several copies, by its {@link Folder#normal} path. */
+    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf, Map<String, Long> modifiedMs) {
         super(scan, scan.elementClassTag());
         this.scan = scan;
         this.conf = new SerializableConfiguration(conf);
-    }
-
-    /** As the driver listed it, for a file of this task's. A relay gives only whole seconds. */
-    static long modifiedMs(Path file) throws IOException {
-        TaskContext task = TaskContext.get();
-        String time = task == null ? null : task.getLocalProperty(MODIFIED + Folder.normal(file));
-        if (time == null) {
-            throw RelayFault.failTask(new IOException(file + " is not among the files of this scan."));
-        }
-        return Long.parseLong(time);
+        this.modifiedMs = modifiedMs;
     }
 
     @Override
@@ -49,25 +46,35 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
 
     @Override
     public Iterator<InternalRow> compute(Partition partition, TaskContext task) {
-        for (PartitionedFile file : ((FilePartition) partition).files()) {
-            task.getLocalProperties()
-                    .setProperty(MODIFIED + Folder.normal(file.toPath()), Long.toString(file.modificationTime()));
-            check(file.toPath(), file.fileSize());
-        }
+        List<PartitionedFile> files = List.of(((FilePartition) partition).files());
+        files.forEach(this::check);
+        task.addTaskCompletionListener((TaskCompletionListener) done -> {
+            if (!done.isFailed() && !done.isInterrupted()) {
+                files.forEach(this::check);
+            }
+        });
         return scan.iterator(partition, task);
     }
 
-    private void check(Path file, long listedBytes) {
-        long bytes;
+    private void check(PartitionedFile listed) {
+        Path file = listed.toPath();
+        FileStatus found;
         try {
-            bytes = file.getFileSystem(conf.value()).getFileStatus(file).getLen();
+            found = file.getFileSystem(conf.value()).getFileStatus(file);
         } catch (IOException fault) {
             throw new PlacementException(
                     "The driver listed " + file + ", but this site cannot read it. " + fault.getMessage(), fault);
         }
-        if (bytes != listedBytes) {
-            throw new PlacementException("The driver listed " + file + " with " + listedBytes + " bytes, but this site"
-                    + " finds " + bytes + ". Bring the folder's copies up to date, and run REFRESH TABLE.");
+        if (found.getLen() != listed.fileSize()) {
+            throw new PlacementException("The driver listed " + file + " with " + listed.fileSize()
+                    + " bytes, but this site finds " + found.getLen()
+                    + ". Bring the folder's copies up to date, and run REFRESH TABLE.");
+        }
+        Long wantedMs = modifiedMs.get(Folder.normal(file));
+        if (wantedMs != null && wantedMs != found.getModificationTime()) {
+            throw new PlacementException("The driver's " + file + " was modified at " + Instant.ofEpochMilli(wantedMs)
+                    + ", but this site's copy at " + Instant.ofEpochMilli(found.getModificationTime())
+                    + ". Bring the folder's copies up to date, and keep their times equal, as rsync -a does.");
         }
     }
 }

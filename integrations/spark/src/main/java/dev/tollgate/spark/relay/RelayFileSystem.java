@@ -78,8 +78,8 @@ public final class RelayFileSystem extends FileSystem {
 
     @Override
     public FileStatus getFileStatus(Path file) throws IOException {
-        long length = opened(file).file().length();
-        return new FileStatus(length, false, 1, getDefaultBlockSize(file), ListedFilesRdd.modifiedMs(file), file);
+        RemoteFile remote = opened(file).file();
+        return new FileStatus(remote.length(), false, 1, getDefaultBlockSize(file), remote.modifiedMs(), file);
     }
 
     @Override

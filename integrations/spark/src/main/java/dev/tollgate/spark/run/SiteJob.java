@@ -192,20 +192,21 @@ final class SiteJob {
         return read.slice() == null ? scan : RowsExec.of(scan, new SliceRdd(execute(scan), read.slice()));
     }
 
-    /** The scan as it is, if it reads the very files that the driver listed. */
+    /** The scan as it is, if it reads the only copy, or all of the driver's. */
     private SparkPlan checked(FileSourceScanExec scan, List<Read> together) {
         boolean atHome = pin.site().name().equals(statement.application.settings.home());
-        if (isLocal(together)
-                && (atHome
-                        || together.stream()
-                                .allMatch(read -> read.shard().folder().sites().size() == 1))) {
+        boolean copied =
+                together.stream().anyMatch(read -> read.shard().folder().hasCopies());
+        boolean whole = together.stream().allMatch(read -> read.slice() == null);
+        if (isLocal(together) && (!copied || (atHome && whole))) {
             return scan;
         }
+        Map<String, Long> modifiedMs = copied ? together.get(0).shard().scan().modifiedMs() : Map.of();
         Configuration conf = statement
                 .session
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
-        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf));
+        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf, modifiedMs));
     }
 
     /** One scan has one file system, so if any of its folders is elsewhere, all come through the relay. */

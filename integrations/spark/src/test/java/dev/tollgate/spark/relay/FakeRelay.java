@@ -8,8 +8,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves a folder's files by range, under any query's name, and can refuse one of the requests. */
@@ -50,7 +50,8 @@ final class FakeRelay implements AutoCloseable {
                 return;
             }
             byte[] bytes = Files.readAllBytes(file);
-            String version = "\"" + Arrays.hashCode(bytes) + "\"";
+            String version =
+                    "\"%x-%x\"".formatted(Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS), bytes.length);
             String wanted = exchange.getRequestHeaders().getFirst("If-Match");
             exchange.getResponseHeaders().set("ETag", version);
             if (wanted != null && !wanted.equals(version)) {

@@ -180,6 +180,7 @@ class RelayScanTest {
     @Test
     void oneScanReadsOneVersion() throws IOException {
         Path file = Files.write(lake.resolve("changing"), new byte[100_000]);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
         try (InputStream in = open(new org.apache.hadoop.fs.Path(file.toUri()))) {
             assertThat(in.read()).isZero();
             Files.writeString(file, "x".repeat(100_000));
@@ -215,7 +216,7 @@ class RelayScanTest {
                 .read(options());
         Configuration conf =
                 spark.sessionState().newHadoopConfWithOptions(scan.relation().options());
-        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf))
+        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf, Map.of()))
                 .toJavaRDD()
                 .coalesce(1)
                 .rdd();
