@@ -12,4 +12,4 @@ A tester that was a model found it on real processes. In a database whose folder
 
 **Rerun.** The tester's script: every statement is refused, and neither copy has a file.
 
-**Not covered.** With `spark.sql.sources.default=delta`, a later tester's `CREATE TABLE` with no `USING` wrote an empty log in such a folder, since the check reads only the named provider. The tester also saw `DeltaTable.convertToDelta` write a log in such a folder. The manual lists it among the code that writes files by itself.
+**Two more ways** were found later, and are fixed in [W13](bug-W13-three-narrow-cases.md): a `CREATE TABLE` with no `USING` where Delta is the default source, and `DeltaTable.convertToDelta`.

@@ -1,9 +1,11 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.CheckedRelation;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Listing;
 import dev.tollgate.spark.plan.Summaries;
+import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
@@ -16,9 +18,10 @@ import scala.runtime.BoxedUnit;
 
 /** What the extension adds to Spark's planning. */
 final class Rules {
-    /** The first answers from a listing that no scan checks. The rest change a plan, or move data, once it is placed. */
+    /** The first two answer from a listing or from Delta's log, with no scan to check. The rest change a plan, or move data, once it is placed. */
     private static final List<String> SWITCHED_OFF = List.of(
             "spark.sql.optimizer.metadataOnly",
+            "spark.databricks.delta.optimizeMetadataQuery.enabled",
             "spark.sql.adaptive.enabled",
             "spark.sql.optimizer.dynamicPartitionPruning.enabled",
             "spark.sql.optimizer.runtime.bloomFilter.enabled",
@@ -39,7 +42,23 @@ final class Rules {
         extensions.injectHintResolutionRule(session -> new Rule<LogicalPlan>() {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
+                RefusedCatalog.putIn(session);
+                new Destinations(session, folders).checkConversion(plan);
                 return Listing.keepingPatterns(plan);
+            }
+        });
+        // The last rules before Spark pushes work down to the sources, which may then answer with constants.
+        extensions.injectPreCBORule(session -> new Rule<LogicalPlan>() {
+            @Override
+            public LogicalPlan apply(LogicalPlan plan) {
+                AllowList.checkSources(plan);
+                return plan;
+            }
+
+            /** Any user may list rules to leave out, but not one with a comma in its name. */
+            @Override
+            public String ruleName() {
+                return "Tollgate, sources";
             }
         });
         extensions.injectCheckRule(session -> plan -> {
@@ -58,7 +77,7 @@ final class Rules {
     /** Spark logs a warning each time that a deprecated setting is set, so only those that are on are. */
     static void switchOff(SparkSession session) {
         SWITCHED_OFF.stream()
-                .filter(key -> !session.conf().get(key).equals("false"))
+                .filter(key -> !session.conf().get(key, "true").equals("false"))
                 .forEach(key -> session.conf().set(key, false));
     }
 }

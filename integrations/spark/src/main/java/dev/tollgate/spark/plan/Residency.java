@@ -34,7 +34,7 @@ public record Residency(List<Folder> sources) {
     }
 
     /** That of sums, counts and the like of these rows. */
-    Residency ofAggregates() {
+    public Residency ofAggregates() {
         return new Residency(
                 sources.stream().filter(folder -> !folder.aggregatesMayLeave()).toList());
     }

@@ -152,14 +152,17 @@ public final class Steps {
                 ? scan.stream().isDefined() || scan.bucketedScan()
                 : step.children().isEmpty() && !isKnown(step);
         if (unknownSource) {
-            throw new PlacementException(
-                    "Tollgate cannot tell where the data of " + step.nodeName().strip()
-                            + " is kept, so it cannot place the query. It places batch queries over tables of files.");
+            throw unknownSource(step.nodeName());
         }
         if (Plans.expressions(step).anyMatch(ExecSubqueryExpression.class::isInstance)) {
             throw new PlacementException("Tollgate cannot place the IN subquery of "
                     + step.nodeName().strip() + ". Write it as a join.");
         }
+    }
+
+    static PlacementException unknownSource(String name) {
+        return new PlacementException("Tollgate cannot tell where the data of " + name.strip()
+                + " is kept, so it cannot place the query. It places batch queries over tables of files.");
     }
 
     static Need need(SparkPlan step) {

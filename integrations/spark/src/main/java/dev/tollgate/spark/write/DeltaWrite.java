@@ -1,5 +1,6 @@
 package dev.tollgate.spark.write;
 
+import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.run.DeltaCommits;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
@@ -31,14 +32,14 @@ public final class DeltaWrite {
 
     public static SparkPlan guarded(SparkSession session, SparkPlan command) {
         Object inner = command instanceof ExecutedCommandExec run ? run.cmd() : command;
-        return isDeltas(inner) || DELEGATED.stream().anyMatch(kind -> kind.isInstance(inner))
+        return AllowList.isDeltas(inner) || DELEGATED.stream().anyMatch(kind -> kind.isInstance(inner))
                 ? new GuardedExec(plan -> DeltaCommits.during(session, plan::executeCollect), command)
                 : command;
     }
 
-    /** Whether a command, table or relation is of one of Delta's own classes. */
-    static boolean isDeltas(Object part) {
-        String name = part.getClass().getName();
-        return name.startsWith("org.apache.spark.sql.delta.") || name.startsWith("io.delta.");
+    static boolean isConverting() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(
+                        frame -> frame.getClassName().startsWith("io.delta.tables.execution.DeltaConvert")));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tollgate.spark.write;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
@@ -17,11 +18,12 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.TableSpec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
-import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.command.RunnableCommand;
 import org.apache.spark.sql.execution.datasources.DataSource;
@@ -37,7 +39,6 @@ import org.apache.spark.sql.execution.datasources.v2.CreateTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.CreateTableExec;
 import org.apache.spark.sql.execution.datasources.v2.ReplaceTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
-import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
 import org.apache.spark.sql.sources.CreatableRelationProvider;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import scala.Option;
@@ -49,30 +50,25 @@ public record Destinations(SparkSession session, Folders folders) {
 
     /** For any command, as it is planned. */
     public void check(SparkPlan command) {
+        AllowList.checkCommand(command);
         FileChanges changes = new FileChanges(session.sessionState().catalog());
         checkChanges(changes.of(command));
         changes.moves(command).forEach(this::checkMove);
+        changes.analyzed(command).forEach(this::checkStatistics);
         folders.checkVisible(changes.searched(command).map(path -> Plans.qualified(path, conf())), conf());
-        if ((command instanceof DataWritingCommandExec write
-                        && !(write.cmd() instanceof InsertIntoHadoopFsRelationCommand))
-                || (command instanceof V2CommandExec && !command.children().isEmpty())) {
-            throw new PlacementException(
-                    "Tollgate cannot tell where " + command.nodeName() + " writes. Write to a table of files.");
-        } else if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
+        if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
             throw changesFirst(command.nodeName());
         } else if (command instanceof AtomicCreateTableAsSelectExec create) {
             changes.created(create.catalog(), create.ident(), create.tableSpec())
                     .forEach(this::checkPath);
         } else if (command instanceof AtomicReplaceTableAsSelectExec replace) {
             // Delta's catalog stages only its own tables, and drops any other at once.
-            if (DeltaWrite.isDeltas(replace.catalog())
-                    && !replace.tableSpec().provider().forall("delta"::equalsIgnoreCase)) {
+            if (AllowList.isDeltas(replace.catalog()) && !isDelta(replace.tableSpec())) {
                 throw changesFirst(command.nodeName());
             }
             changes.created(replace.catalog(), replace.ident(), replace.tableSpec())
                     .forEach(this::checkPath);
-        } else if (command instanceof CreateTableExec create
-                && create.tableSpec().provider().exists("delta"::equalsIgnoreCase)) {
+        } else if (command instanceof CreateTableExec create && isDelta(create.tableSpec())) {
             // To name a table that is already there writes nothing.
             checkChanges(changes.created(create.catalog(), create.identifier(), create.tableSpec())
                     .filter(table -> !hasDeltaLog(table)));
@@ -82,12 +78,12 @@ public record Destinations(SparkSession session, Folders folders) {
         } else if (command instanceof ExecutedCommandExec run
                 && run.cmd() instanceof InsertIntoDataSourceCommand insert) {
             if (insert.overwrite()
-                    && !DeltaWrite.isDeltas(insert.logicalRelation().relation())) {
+                    && !AllowList.isDeltas(insert.logicalRelation().relation())) {
                 throw changesFirst("An overwrite of this source");
             }
             checkFilesOf(insert.logicalRelation());
         } else if (command instanceof V1FallbackWriters write) {
-            if (!(write instanceof AppendDataExecV1) && !DeltaWrite.isDeltas(write.table())) {
+            if (!(write instanceof AppendDataExecV1) && !AllowList.isDeltas(write.table())) {
                 throw changesFirst("An overwrite of this source");
             }
             var properties = write.table().properties();
@@ -102,6 +98,14 @@ public record Destinations(SparkSession session, Folders folders) {
         } else if (command instanceof ExecutedCommandExec run
                 && DELTA_CHANGES.matcher(run.cmd().getClass().getName()).matches()) {
             checkTarget(run.cmd());
+        }
+    }
+
+    /** {@code DeltaTable.convertToDelta} runs its command with no plan. Before it writes, it has Spark analyze the table's name. */
+    public void checkConversion(LogicalPlan unresolved) {
+        if (unresolved instanceof UnresolvedRelation table && DeltaWrite.isConverting()) {
+            checkChanges(new FileChanges(session.sessionState().catalog())
+                    .folderOf(Scala.list(table.multipartIdentifier())));
         }
     }
 
@@ -193,6 +197,12 @@ public record Destinations(SparkSession session, Folders folders) {
         }
     }
 
+    private boolean isDelta(TableSpec table) {
+        return "delta"
+                .equalsIgnoreCase(
+                        table.provider().getOrElse(session.sessionState().conf()::defaultDataSourceName));
+    }
+
     private boolean hasDeltaLog(Path table) {
         return Failable.getAsBoolean(() -> table.getFileSystem(conf()).exists(new Path(table, "_delta_log")));
     }
@@ -205,6 +215,16 @@ public record Destinations(SparkSession session, Folders folders) {
         Residency rows = folders.residencyUnder(Plans.qualified(move.from(), conf()));
         if (!rows.isAnywhere()) {
             folders.checkWrite(Plans.qualified(move.to(), conf()), rows);
+        }
+    }
+
+    /** A driver at any site may share the catalog. */
+    private void checkStatistics(Path table) {
+        Residency values =
+                folders.residencyUnder(Plans.qualified(table, conf())).ofAggregates();
+        if (!values.isAnywhere()) {
+            throw new PlacementException(values + " Tollgate cannot follow their least and greatest values into the"
+                    + " catalog. Analyze the table without its columns.");
         }
     }
 

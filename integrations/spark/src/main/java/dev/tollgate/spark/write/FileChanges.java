@@ -23,6 +23,7 @@ import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.command.AlterTableDropPartitionCommand;
 import org.apache.spark.sql.execution.command.AlterTableRenameCommand;
 import org.apache.spark.sql.execution.command.AlterTableRenamePartitionCommand;
+import org.apache.spark.sql.execution.command.AnalyzeColumnCommand;
 import org.apache.spark.sql.execution.command.DropDatabaseCommand;
 import org.apache.spark.sql.execution.command.DropTableCommand;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
@@ -33,12 +34,10 @@ import org.apache.spark.sql.execution.command.TruncateTableCommand;
 import org.apache.spark.sql.execution.datasources.v2.AlterTableExec;
 import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableExec;
-import org.apache.spark.sql.execution.datasources.v2.DeleteFromTableExec;
 import org.apache.spark.sql.execution.datasources.v2.DropNamespaceExec;
 import org.apache.spark.sql.execution.datasources.v2.DropTableExec;
 import org.apache.spark.sql.execution.datasources.v2.RenameTableExec;
 import org.apache.spark.sql.execution.datasources.v2.ReplaceTableExec;
-import org.apache.spark.sql.execution.datasources.v2.TruncateTableExec;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.PartitioningUtils;
 import scala.Option;
@@ -92,18 +91,21 @@ record FileChanges(SessionCatalog catalog) {
                     created(replace.catalog(), replace.identifier(), replace.tableSpec()));
         } else if (command instanceof AtomicReplaceTableAsSelectExec replace) {
             return logOf(replace.catalog(), replace.ident());
-        } else if (command instanceof AlterTableExec alter) {
-            return logOf(alter.catalog(), alter.ident());
-        } else if (command instanceof TruncateTableExec truncate) {
-            return locationOf(truncate.table());
         }
-        return command instanceof DeleteFromTableExec delete ? locationOf(delete.table()) : Stream.empty();
+        return command instanceof AlterTableExec alter ? logOf(alter.catalog(), alter.ident()) : Stream.empty();
     }
 
     /** The folder in which a command looks for a table's partitions, to add those that it finds and drop the others. */
     Stream<Path> searched(SparkPlan command) {
         return command instanceof ExecutedCommandExec run && run.cmd() instanceof RepairTableCommand repair
                 ? table(repair.tableName()).flatMap(this::whole)
+                : Stream.empty();
+    }
+
+    /** The folders from whose rows a command copies each column's least and greatest value into the catalog. */
+    Stream<Path> analyzed(SparkPlan command) {
+        return command instanceof ExecutedCommandExec run && run.cmd() instanceof AnalyzeColumnCommand analyze
+                ? table(analyze.tableIdent()).flatMap(this::whole)
                 : Stream.empty();
     }
 
@@ -119,6 +121,12 @@ record FileChanges(SessionCatalog catalog) {
         return catalog.databaseExists(name.namespace()[0]) && !catalog.tableExists(name(name))
                 ? Stream.of(new Path(catalog.defaultTablePath(name(name))))
                 : Stream.empty();
+    }
+
+    /** The folder of a table that is named by its path, or in Spark's own catalog. */
+    Stream<Path> folderOf(List<String> name) {
+        String database = name.size() == 1 ? null : name.get(name.size() - 2);
+        return named(new TableIdentifier(name.get(name.size() - 1), Option.apply(database)));
     }
 
     /** An external table's files outlive it. */

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.spark.SparkConf;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -48,17 +47,7 @@ class RddFilesTest {
     }
 
     static Settings settings(Path lake) {
-        SparkConf conf = new SparkConf(false)
-                .set("spark.tollgate.url", "http://localhost:7400")
-                .set("spark.tollgate.driverSite", "fra")
-                .set("spark.tollgate.folder.own.path", lake + "/own")
-                .set("spark.tollgate.folder.own.sites", "fra")
-                .set("spark.tollgate.folder.copied.path", lake + "/copied")
-                .set("spark.tollgate.folder.copied.sites", "fra,sin");
-        for (String key : List.of("fra.hosts", "fra.relay", "fra.scratch", "sin.hosts", "sin.relay", "sin.scratch")) {
-            conf.set("spark.tollgate.site." + key, "unused");
-        }
-        return Settings.of(conf);
+        return Settings.of(LocalSpark.settings(lake));
     }
 
     @ParameterizedTest

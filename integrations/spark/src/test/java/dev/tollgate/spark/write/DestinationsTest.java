@@ -157,6 +157,15 @@ class DestinationsTest {
         check(sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"secret", "mixed"})
+    void aRestrictedColumnsRangeStaysOutOfTheCatalog(String table) throws Exception {
+        assertThatThrownBy(() -> check("ANALYZE TABLE own." + table + " COMPUTE STATISTICS FOR ALL COLUMNS"))
+                .hasMessageContaining("into the catalog");
+        check("ANALYZE TABLE own." + table + " COMPUTE STATISTICS");
+        check("ANALYZE TABLE own.t COMPUTE STATISTICS FOR ALL COLUMNS");
+    }
+
     /** No folder can have the longer name that this one would get. */
     @Test
     void aTableThatCannotBeSetAsideIsNotDropped() throws Exception {

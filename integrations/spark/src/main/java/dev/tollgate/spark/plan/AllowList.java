@@ -1,0 +1,150 @@
+package dev.tollgate.spark.plan;
+
+import dev.tollgate.spark.PlacementException;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.LeafNodeWithoutStats;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.CommandResult;
+import org.apache.spark.sql.catalyst.plans.logical.EmptyRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LeafNode;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
+import org.apache.spark.sql.catalyst.plans.logical.Range;
+import org.apache.spark.sql.execution.ExternalRDD;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.command.DataWritingCommandExec;
+import org.apache.spark.sql.execution.command.ExecutedCommandExec;
+import org.apache.spark.sql.execution.datasources.CatalogFileIndex;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.streaming.MetadataLogFileIndex;
+import scala.runtime.BoxedUnit;
+
+/**
+ * The catalogs, sources and commands whose effects are known. Any other can answer from its own metadata, or commit a change,
+ * while Spark is still planning, so it is refused before Spark calls it. {@link Steps} has the lists for a physical plan.
+ */
+public final class AllowList {
+    /** None of them has procedures, which Spark calls during analysis. */
+    private static final Set<String> CATALOGS = Set.of(
+            "builtin",
+            "org.apache.spark.sql.delta.catalog.DeltaCatalog",
+            "org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTableCatalog");
+
+    /** Their rows are constants, or come from a plan or a job that is checked by itself. */
+    private static final Set<Class<?>> SOURCES_WITHOUT_FILES = Set.of(
+            CTERelationRef.class,
+            CommandResult.class,
+            EmptyRelation.class,
+            ExternalRDD.class,
+            InMemoryRelation.class,
+            LocalRelation.class,
+            LogicalRDD.class,
+            OneRowRelation.class,
+            Range.class);
+
+    /** These only name files. Another could read rows or statistics to choose them. */
+    private static final Set<Class<?>> FILE_INDEXES =
+            Set.of(CatalogFileIndex.class, InMemoryFileIndex.class, MetadataLogFileIndex.class);
+
+    /**
+     * Each touches only the session or a catalog, reads by a plan of its own, or has its files checked by {@code Destinations}
+     * or {@code DriverReads}. They are named in full, since Iceberg puts its own commands in Spark's packages.
+     */
+    private static final Set<String> COMMANDS = Stream.of(
+                    named("command", """
+                            AddArchivesCommand AddFilesCommand AddJarsCommand AlterDatabasePropertiesCommand
+                            AlterDatabaseSetLocationCommand AlterTableAddColumnsCommand AlterTableAddPartitionCommand
+                            AlterTableChangeColumnCommand AlterTableDropPartitionCommand AlterTableRenameCommand
+                            AlterTableRenamePartitionCommand AlterTableSerDePropertiesCommand AlterTableSetLocationCommand
+                            AlterTableSetPropertiesCommand AlterTableUnsetPropertiesCommand AlterViewAsCommand
+                            AlterViewSchemaBindingCommand AnalyzeColumnCommand AnalyzePartitionCommand AnalyzeTableCommand
+                            AnalyzeTablesCommand ClearCacheCommand$ CreateDataSourceTableAsSelectCommand
+                            CreateDataSourceTableCommand CreateDatabaseCommand CreateFunctionCommand CreateSQLFunctionCommand
+                            CreateTableCommand CreateTableLikeCommand CreateViewCommand DescribeColumnCommand
+                            DescribeDatabaseCommand DescribeFunctionCommand DescribeQueryCommand DescribeRelationJsonCommand
+                            DescribeTableCommand DropDatabaseCommand DropFunctionCommand DropTableCommand DropTempViewCommand
+                            ExplainCommand InsertIntoDataSourceDirCommand ListArchivesCommand ListFilesCommand ListJarsCommand
+                            LoadDataCommand RefreshFunctionCommand RefreshTableCommand RepairTableCommand ResetCommand
+                            SetCatalogCommand SetCommand SetNamespaceCommand ShowCatalogsCommand ShowColumnsCommand
+                            ShowCreateTableAsSerdeCommand ShowCreateTableCommand ShowCurrentNamespaceCommand
+                            ShowFunctionsCommand ShowPartitionsCommand ShowTablePropertiesCommand ShowTablesCommand
+                            ShowViewsCommand TruncateTableCommand UnsetNamespacePropertiesCommand
+                            """),
+                    named("command.v2", "CreateVariableExec DropVariableExec SetVariableExec"),
+                    named("datasources", """
+                            CreateTempViewUsing InsertIntoDataSourceCommand InsertIntoHadoopFsRelationCommand RefreshResource
+                            SaveIntoDataSourceCommand
+                            """),
+                    named("datasources.v2", """
+                            AlterNamespaceSetPropertiesExec AlterTableExec AppendDataExecV1 AtomicCreateTableAsSelectExec
+                            AtomicReplaceTableAsSelectExec AtomicReplaceTableExec CacheTableAsSelectExec CacheTableExec
+                            CreateIndexExec CreateNamespaceExec CreateTableAsSelectExec CreateTableExec DescribeColumnExec
+                            DescribeNamespaceExec DescribeTableExec DropIndexExec DropNamespaceExec DropTableExec
+                            OverwriteByExpressionExecV1 RefreshTableExec RenameTableExec ReplaceTableAsSelectExec
+                            ReplaceTableExec SetCatalogAndNamespaceExec ShowColumnsExec ShowCreateTableExec ShowFunctionsExec
+                            ShowNamespacesExec ShowTablePropertiesExec ShowTablesExec ShowTablesExtendedExec UncacheTableExec
+                            """))
+            .flatMap(names -> names)
+            .collect(Collectors.toSet());
+
+    private AllowList() {}
+
+    public static boolean hasCatalog(String className) {
+        return CATALOGS.contains(className);
+    }
+
+    /** For a plan that has had nothing pushed down to its sources. */
+    public static void checkSources(LogicalPlan plan) {
+        plan.foreach(step -> {
+            if (step instanceof LeafNode && !isKnownSource(step)) {
+                throw Steps.unknownSource(step.simpleString(3));
+            }
+            return BoxedUnit.UNIT;
+        });
+    }
+
+    /** Each of Delta's is checked for the table that it names. */
+    public static void checkCommand(SparkPlan command) {
+        Object inner = command instanceof ExecutedCommandExec run
+                ? run.cmd()
+                : command instanceof DataWritingCommandExec write ? write.cmd() : command;
+        if (!COMMANDS.contains(inner.getClass().getName()) && !isDeltas(inner)) {
+            throw new PlacementException("Tollgate cannot tell what "
+                    + inner.getClass().getSimpleName() + " reads or changes. It supports tables of files and Delta's,"
+                    + " and appends to a database.");
+        }
+    }
+
+    /** Whether a command, table or relation is of one of Delta's own classes. Delta is not on every class path. */
+    public static boolean isDeltas(Object part) {
+        return isDeltas(part.getClass());
+    }
+
+    public static boolean isDeltas(Class<?> type) {
+        return type.getName().startsWith("org.apache.spark.sql.delta.")
+                || type.getName().startsWith("io.delta.");
+    }
+
+    /** A leaf without statistics is a name in a command, and has no rows. */
+    private static boolean isKnownSource(LogicalPlan leaf) {
+        if (leaf instanceof LogicalRelation source) {
+            return source.relation() instanceof HadoopFsRelation files
+                    && (FILE_INDEXES.contains(files.location().getClass()) || isDeltas(files.location()));
+        }
+        return SOURCES_WITHOUT_FILES.contains(leaf.getClass())
+                || leaf instanceof LeafNodeWithoutStats
+                || isDeltas(leaf);
+    }
+
+    private static Stream<String> named(String inPackage, String classes) {
+        return Stream.of(classes.strip().split("\\s+"))
+                .map(name -> "org.apache.spark.sql.execution." + inPackage + "." + name);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tollgate.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.delta.sql.DeltaSparkSessionExtension;
+import io.delta.tables.DeltaTable;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.delta.catalog.DeltaCatalog;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With Delta itself, as the default source. The folder {@code copied} is kept at fra and sin, and {@code own} at fra alone. */
+class DeltaTest {
+    @TempDir
+    static Path lake;
+
+    private static SparkSession spark;
+    private static SparkSession plain;
+
+    @BeforeAll
+    static void start() {
+        spark = LocalSpark.withRules(
+                lake,
+                Map.of(
+                        "spark.sql.extensions",
+                        DeltaSparkSessionExtension.class.getName(),
+                        "spark.sql.catalog.spark_catalog",
+                        DeltaCatalog.class.getName(),
+                        "spark.sql.sources.default",
+                        "delta",
+                        "spark.databricks.delta.snapshotPartitions",
+                        "1"));
+        plain = SparkSession.builder().create();
+        plain.range(0, 3, 1, 1).write().parquet(lake + "/copied/files");
+        spark.sql("CREATE DATABASE copied LOCATION '" + lake + "/copied'");
+        spark.sql("CREATE TABLE named (id BIGINT) USING parquet LOCATION '" + lake + "/copied/files'");
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"CREATE TABLE copied.fresh (id INT)", "CREATE TABLE fresh (id INT) LOCATION 'LAKE/copied/fresh'"
+            })
+    void aTableOfTheDefaultSourceIsNotMadeInOneOfSeveralCopies(String sql) {
+        assertThatThrownBy(() -> spark.sql(sql.replace("LAKE", lake.toString())))
+                .hasMessageContaining("is kept at [fra, sin]");
+        assertThat(lake.resolve("copied/fresh")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet.`LAKE/copied/files`", "named", "default.named"})
+    void oneOfSeveralCopiesIsNotConverted(String name) {
+        String table = name.replace("LAKE", lake.toString());
+        assertThatThrownBy(() -> DeltaTable.convertToDelta(spark, table)).hasMessageContaining("is kept at [fra, sin]");
+        assertThatThrownBy(() -> spark.sql("CONVERT TO DELTA " + table)).hasMessageContaining("is kept at [fra, sin]");
+        assertThat(lake.resolve("copied/files/_delta_log")).doesNotExist();
+    }
+
+    /** Only a scan has its rows' residency checked. The plan is made in plain Spark, which can read the log with no admission. */
+    @Test
+    void anAggregateIsNotAnsweredFromTheLogsStatistics() {
+        SparkSession session = plain.newSession();
+        session.range(0, 3, 1, 1).write().format("delta").save(lake + "/own/people");
+        String sql = "SELECT max(id) FROM delta.`" + lake + "/own/people`";
+        assertThat(scans(session, sql)).isFalse();
+        Rules.switchOff(session);
+        assertThat(scans(session, sql)).isTrue();
+    }
+
+    private static boolean scans(SparkSession session, String sql) {
+        return session.sql(sql).queryExecution().optimizedPlan().exists(LogicalRelation.class::isInstance);
+    }
+}
