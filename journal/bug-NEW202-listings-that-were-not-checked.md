@@ -10,7 +10,7 @@ Leads of a tester and a developer that were models, left from [NEW72](bug-NEW72-
 | An RDD of Hadoop's `mapreduce` API, such as `wholeTextFiles`, that was made before the first `SparkSession` | no rows | It gets the checking filter when it broadcasts its settings, which it had done. | `RddListings` adds the filter to the settings that are already broadcast. |
 | An `InputFormat` of the `mapred` API that lists without Hadoop's filter | no rows | The check was in the filter. | It is also made when `HadoopRDD` asks for credentials, just before it lists. |
 
-The RDDs that still escape are [NEW201](bug-NEW201-rdd-listed-without-a-check.md).
+Some RDDs still escaped. The fix of [NEW201](bug-NEW201-rdd-listed-without-a-check.md) replaced these two for RDDs, and their tests.
 
 **Set aside,** by reading. A rule of the optimizer cannot tell who wants the plan, which a DataFrame makes only once. A wrapper of Spark's file index would hide its class from the rules that prune partitions.
 

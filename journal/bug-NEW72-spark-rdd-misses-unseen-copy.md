@@ -23,4 +23,4 @@ All four count 0 for a truly empty folder, and the right rows with and without t
 
 **Cost.** Two more of Spark's private fields are replaced. A `JobConf` that an application gives to `hadoopRDD` afterwards names the extension's filter.
 
-**The rest** is [NEW202](bug-NEW202-listings-that-were-not-checked.md), which is fixed, and [NEW201](bug-NEW201-rdd-listed-without-a-check.md), which is open.
+**The rest** is [NEW202](bug-NEW202-listings-that-were-not-checked.md) and [NEW201](bug-NEW201-rdd-listed-without-a-check.md), whose fix replaced this one.

@@ -33,8 +33,8 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
     public static synchronized void addTo(SparkContext context, Settings settings) {
         DAGScheduler scheduler = context.dagScheduler();
         if (!(scheduler.eventProcessLoop() instanceof JobGate)) {
-            HeldTaskSet.addTo(context);
             RddListings.addTo(context);
+            HeldTaskSet.addTo(context);
             scheduler.setEventProcessLoop(new JobGate(scheduler, settings));
         }
     }

@@ -2,9 +2,6 @@ package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.PinnedRdd;
-import dev.tollgate.spark.plan.Folder;
-import dev.tollgate.spark.plan.Folders;
-import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.settings.Settings;
@@ -13,19 +10,13 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.mapred.FileInputFormat;
-import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.lib.input.CombineFileSplit;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.spark.Partition;
 import org.apache.spark.rdd.HadoopPartition;
-import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.NewHadoopPartition;
-import org.apache.spark.rdd.NewHadoopRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 
@@ -43,11 +34,6 @@ record RddFiles(Settings settings) {
                 Stream.of(source.rdd().partitions())
                         .flatMap(partition -> files(partition, source.placed()))
                         .forEach(this::check);
-                if (source.rdd() instanceof HadoopRDD<?, ?> old) {
-                    checkListing(old, old.getJobConf());
-                } else if (source.rdd() instanceof NewHadoopRDD<?, ?> current) {
-                    checkListing(current, current.getConf());
-                }
                 boolean placed = source.placed() || source.rdd() instanceof PinnedRdd;
                 Scala.list(source.rdd().dependencies()).forEach(parent -> left.push(new Source(parent.rdd(), placed)));
             }
@@ -61,45 +47,6 @@ record RddFiles(Settings settings) {
                     + ". Read them with SQL or a DataFrame, and give the schema.");
         }
         settings.folders().checkKeptAtHome(file);
-    }
-
-    /** Its partitions have only the files that the driver saw when they were first asked for. */
-    private void checkListing(RDD<?> rdd, Configuration conf) {
-        Folders folders = settings.folders();
-        List<Path> patterns = patterns(conf);
-        patterns.forEach(folders::checkMatchesKeptAtHome);
-        Set<Folder> listed = foldersOf(rdd.partitions());
-        List<Folder> unlisted = patterns.stream()
-                .flatMap(folders::abroadMatching)
-                .distinct()
-                .filter(folder -> !listed.contains(folder))
-                .toList();
-        if (unlisted.isEmpty()) {
-            return;
-        }
-        unlisted.forEach(folder -> folders.checkVisible(folder, conf));
-        Set<Folder> listedNow = foldersOf(rdd.getPartitions());
-        for (Folder folder : unlisted) {
-            if (listedNow.contains(folder)) {
-                throw new PlacementException("Spark listed this RDD's files when the driver did not see those in "
-                        + folder.path() + ", which is kept at " + folder.sites()
-                        + ", so the result would lack their rows. Make the RDD again.");
-            }
-        }
-    }
-
-    /** The paths that an RDD was given. */
-    static List<Path> patterns(Configuration conf) {
-        return Stream.of(FileInputFormat.getInputPaths(new JobConf(conf)))
-                .map(path -> Plans.qualified(path, conf))
-                .toList();
-    }
-
-    private Set<Folder> foldersOf(Partition[] partitions) {
-        return Stream.of(partitions)
-                .flatMap(partition -> files(partition, false))
-                .flatMap(file -> settings.folders().enclosing(file).stream())
-                .collect(Collectors.toSet());
     }
 
     /** A statement's own scans were checked when it was cut. An RDD that it reads was not. */

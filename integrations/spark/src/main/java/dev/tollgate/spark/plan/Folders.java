@@ -78,13 +78,31 @@ public record Folders(List<Folder> all, String home) {
         }
     }
 
-    /** Refuses an RDD of all that a pattern matches, if that could be in a folder that the driver's site lacks, seen or not. */
-    public void checkMatchesKeptAtHome(Path pattern) {
-        abroadMatching(pattern).forEach(folder -> checkKeptAtHome(new Path(folder.path())));
+    /**
+     * Refuses an RDD that would list a folder with a copy elsewhere, since it would find no rows in a copy that is out of sight.
+     * A file that is given by its name is read, or else its RDD fails.
+     */
+    public void checkRddPath(Path pattern, Configuration conf) {
+        for (Folder folder : abroadMatching(pattern).toList()) {
+            checkKeptAtHome(new Path(folder.path()));
+            if (!isFile(pattern, conf)) {
+                throw new PlacementException("An RDD of " + pattern + " would list " + folder.path()
+                        + ", which is kept at " + folder.sites() + ", and Tollgate could not tell if it missed files."
+                        + " Name each file, or read them with a DataFrame and take its RDD.");
+            }
+        }
+    }
+
+    private static boolean isFile(Path path, Configuration conf) {
+        try {
+            return path.getFileSystem(conf).getFileStatus(path).isFile();
+        } catch (IOException none) {
+            return false;
+        }
     }
 
     /** The folders with a copy elsewhere in which a pattern could match, seen or not. */
-    public Stream<Folder> abroadMatching(Path pattern) {
+    private Stream<Folder> abroadMatching(Path pattern) {
         List<String> alternatives = Failable.get(() -> GlobExpander.expand(Folder.normal(pattern)));
         return alternatives.stream()
                 .flatMap(alternative -> all.stream()

@@ -1,20 +1,16 @@
 package dev.tollgate.spark.files;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
-import dev.tollgate.testing.KnownBug;
+import dev.tollgate.spark.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.PathFilter;
@@ -37,8 +33,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The folder {@code own} is kept at the driver's site alone, and {@code copied} at another too. Both begin empty. */
 class JobGateTest {
-    private static final String HIDDEN = "test.hidden";
-
     @TempDir
     static Path lake;
 
@@ -46,25 +40,14 @@ class JobGateTest {
     private static JavaSparkContext context;
     private static Path copied;
 
-    /** Made before the extension was added. */
-    private static final Map<Reader, JavaRDDLike<?, ?>> EARLY = new EnumMap<>(Reader.class);
-
-    private static JavaRDDLike<?, ?> listedEarly;
-
     private enum Reader {
         TEXT_FILE,
         WHOLE_TEXT_FILES,
         BINARY_FILES,
         NEW_API_HADOOP_FILE,
-        HADOOP_RDD
-    }
-
-    /** An application's filter, which reads a setting of its own. */
-    static final class Hiding extends Configured implements PathFilter {
-        @Override
-        public boolean accept(org.apache.hadoop.fs.Path path) {
-            return !path.getName().equals(getConf().get(HIDDEN));
-        }
+        HADOOP_RDD,
+        OLD_OWN_LISTING,
+        NEW_OWN_LISTING
     }
 
     /** Both list without Hadoop's filter. */
@@ -103,17 +86,11 @@ class JobGateTest {
     }
 
     @BeforeAll
-    static void start() throws IOException {
+    static void start() {
         spark = LocalSpark.start(lake.resolve("warehouse"));
         context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-        Path folder = Files.createDirectories(lake.resolve("copied"));
-        for (Reader reader : Reader.values()) {
-            EARLY.put(reader, read(reader, folder));
-        }
-        listedEarly = read(Reader.TEXT_FILE, folder);
-        listedEarly.getNumPartitions();
         context.broadcast(new byte[1]);
-        JobGate.addTo(spark.sparkContext(), RddFilesTest.settings(lake));
+        JobGate.addTo(spark.sparkContext(), Settings.of(LocalSpark.settings(lake)));
     }
 
     @AfterAll
@@ -128,66 +105,32 @@ class JobGateTest {
         context.hadoopConfiguration().unset(FileInputFormat.PATHFILTER_CLASS);
     }
 
-    @Test
-    void anRddOfNothingButAnUnseenCopyIsRefused() {
-        assertThatThrownBy(() ->
-                        spark.sparkContext().textFile(copied.toString(), 1).count())
-                .hasMessageContaining("sees nothing in");
-    }
-
     @ParameterizedTest
     @EnumSource
-    void anRddIsRefusedForAsLongAsItsCopyIsUnseen(Reader reader) throws IOException {
+    void anRddMayNotListAFolderThatHasAnotherCopy(Reader reader) throws IOException {
+        for (Path pattern : List.of(copied, copied.resolve("*"), copied.resolve("file"), lake.resolve("*"))) {
+            assertThatThrownBy(() -> read(reader, pattern).count()).hasMessageContaining("Name each file");
+            assertThatThrownBy(() -> read(reader, pattern).isEmpty()).hasMessageContaining("Name each file");
+        }
+        Files.writeString(copied.resolve("file"), "row\n");
+        assertThatThrownBy(() -> read(reader, copied).count()).hasMessageContaining("Name each file");
+    }
+
+    /** Spark infers the schema of multi-line CSV with such an RDD. */
+    @ParameterizedTest
+    @EnumSource
+    void anRddMayNameAFileThatHasAnotherCopy(Reader reader) throws IOException {
         Path file = Files.writeString(copied.resolve("file"), "row\n");
-        JavaRDDLike<?, ?> rows = read(reader, copied);
-        Files.delete(file);
-        assertThatThrownBy(rows::count).hasMessageContaining("sees nothing in");
-        assertThatThrownBy(rows::isEmpty).hasMessageContaining("sees nothing in");
-
-        Files.writeString(file, "row\n");
-        assertThat(rows.getNumPartitions()).isOne();
+        assertThat(read(reader, file).getNumPartitions()).isOne();
     }
 
     @ParameterizedTest
     @EnumSource
-    void aFolderThatIsTrulyEmptyHasNoRows(Reader reader) throws IOException {
-        assertThat(read(reader, Files.createDirectories(lake.resolve("own"))).count())
-                .isZero();
-        Files.createFile(copied.resolve("_SUCCESS"));
-        assertThat(read(reader, copied).count()).isZero();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void anApplicationsOwnFilterWorksBesideTheCheck(Reader reader) throws IOException {
-        context.hadoopConfiguration().setClass(FileInputFormat.PATHFILTER_CLASS, Hiding.class, PathFilter.class);
-        context.hadoopConfiguration().set(HIDDEN, "hidden");
-        assertThatThrownBy(() -> read(reader, copied).count()).hasMessageContaining("sees nothing in");
-
-        Files.writeString(copied.resolve("hidden"), "row\n");
-        assertThat(read(reader, copied).count()).isZero();
-        Files.writeString(copied.resolve("shown"), "row\n");
-        assertThat(read(reader, copied).getNumPartitions()).isOne();
-        assertThat(context.hadoopConfiguration().get(FileInputFormat.PATHFILTER_CLASS))
-                .isEqualTo(Hiding.class.getName());
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void anRddThatWasMadeBeforeTheSessionIsCheckedToo(Reader reader) throws IOException {
-        JavaRDDLike<?, ?> rows = requireNonNull(EARLY.get(reader));
-        assertThatThrownBy(rows::count).hasMessageContaining("sees nothing in");
-        Files.writeString(copied.resolve("file"), "row\n");
-        assertThat(rows.getNumPartitions()).isOne();
-    }
-
-    @Test
-    void soIsAFormatOfTheOldApiThatListsWithoutTheFilter() throws IOException {
-        JavaRDDLike<?, ?> rows =
-                context.hadoopFile(copied.toString(), OldOwnListing.class, LongWritable.class, Text.class, 1);
-        assertThatThrownBy(rows::count).hasMessageContaining("sees nothing in");
-        Files.writeString(copied.resolve("file"), "row\n");
-        assertThat(rows.getNumPartitions()).isOne();
+    void anRddOfTheDriversOwnFolderHasWhatItLists(Reader reader) throws IOException {
+        Path own = Files.createDirectories(lake.resolve("own/" + reader));
+        assertThat(read(reader, own).count()).isZero();
+        Files.writeString(own.resolve("file"), "row\n");
+        assertThat(read(reader, own).getNumPartitions()).isOne();
     }
 
     @Test
@@ -197,31 +140,12 @@ class JobGateTest {
                 .isZero();
     }
 
-    @Test
-    @KnownBug("NEW201")
-    void anRddThatWasListedBeforeTheSessionIsRefused() {
-        assertThatThrownBy(listedEarly::count).hasMessageContaining("sees nothing in");
-    }
-
-    @Test
-    @KnownBug("NEW201")
-    void aFormatOfTheNewApiThatListsWithoutTheFilterIsRefused() {
-        assertThatThrownBy(() -> context.newAPIHadoopFile(
-                                copied.toString(),
-                                NewOwnListing.class,
-                                LongWritable.class,
-                                Text.class,
-                                context.hadoopConfiguration())
-                        .count())
-                .hasMessageContaining("sees nothing in");
-    }
-
-    @Test
-    @KnownBug("NEW201")
-    void aCopyThatVanishesJustAfterItsCheckIsRefused() throws IOException {
-        Files.writeString(copied.resolve("file"), "row\n");
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*_OWN_LISTING")
+    void aCopyThatVanishesJustAfterItsCheckFailsItsRdd(Reader reader) throws IOException {
+        Path file = Files.writeString(copied.resolve("file"), "row\n");
         context.hadoopConfiguration().setClass(FileInputFormat.PATHFILTER_CLASS, Unmounting.class, PathFilter.class);
-        assertThatThrownBy(() -> read(Reader.TEXT_FILE, copied).count()).hasMessageContaining("sees nothing in");
+        assertThatThrownBy(() -> read(reader, file).count()).hasMessageContaining("Input path does not exist");
     }
 
     private static JavaRDDLike<?, ?> read(Reader reader, Path folder) {
@@ -233,6 +157,9 @@ class JobGateTest {
             case BINARY_FILES -> context.binaryFiles(path, 1);
             case NEW_API_HADOOP_FILE ->
                 context.newAPIHadoopFile(path, TextInputFormat.class, LongWritable.class, Text.class, own);
+            case OLD_OWN_LISTING -> context.hadoopFile(path, OldOwnListing.class, LongWritable.class, Text.class, 1);
+            case NEW_OWN_LISTING ->
+                context.newAPIHadoopFile(path, NewOwnListing.class, LongWritable.class, Text.class, own);
             case HADOOP_RDD -> {
                 JobConf job = new JobConf(own);
                 job.set(FileInputFormat.INPUT_DIR, path);

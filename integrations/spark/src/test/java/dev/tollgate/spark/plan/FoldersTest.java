@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tollgate.spark.PlacementException;
 import java.util.List;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,11 +67,11 @@ class FoldersTest {
             /open/mixed                       | true
             /open/mixed/origin=fra            | false
             /open/mixed/*.csv                 | false
-            /copied/*                         | false
+            /copied/*                         | true
             """)
     void anRddIsRefusedIfItsPatternCouldMatchAbroad(String pattern, boolean refused) {
         assertThat(
-                        catchThrowable(() -> folders.checkMatchesKeptAtHome(new Path(pattern)))
+                        catchThrowable(() -> folders.checkRddPath(new Path(pattern), new Configuration()))
                                 instanceof PlacementException)
                 .isEqualTo(refused);
     }
