@@ -14,4 +14,4 @@ Found by a tester that was a model, on real processes. `df.cache().sample(0.1, 4
 
 **Cost.** Such a cache is filled at one site. So a filter of several folders no longer runs beside each, and their columns cross links unfiltered. That is billed, and `maxUsd` can refuse it.
 
-RDDs and checkpoints still differ: [NEW224](bug-NEW224-rdd-changes-a-sample.md).
+[NEW224](bug-NEW224-rdd-changes-a-sample.md) later removed that cost, and fixed RDDs and checkpoints too.

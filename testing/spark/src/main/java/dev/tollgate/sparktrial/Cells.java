@@ -56,6 +56,25 @@ enum Cells {
         }
     },
 
+    /** Each is a seeded sample's size and sum: of the RDD, of a checkpoint, and of a cache. */
+    SAMPLE_LATER {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            List<Row> ofRdd = spark.sql(sql).javaRDD().sample(false, 0.1, 42).collect();
+            Dataset<Row> cached = spark.sql(sql).cache();
+            List<Row> ofCache = cached.sample(0.1, 42).collectAsList();
+            cached.unpersist();
+            return Stream.of(
+                            ofRdd,
+                            spark.sql(sql).localCheckpoint().sample(0.1, 42).collectAsList(),
+                            ofCache)
+                    .map(rows -> RowFactory.create(
+                            rows.size(),
+                            rows.stream().mapToLong(row -> row.getLong(0)).sum()))
+                    .toList();
+        }
+    },
+
     /** Each partition's number, as its task knows it, and its first ID. */
     FIRST_OF_EACH_PARTITION {
         @Override

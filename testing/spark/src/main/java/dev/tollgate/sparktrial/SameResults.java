@@ -24,6 +24,11 @@ record SameResults(Trial trial, Analyst analyst) {
                     "the partitions that a repartition deals",
                     "SELECT sum(hash(id, r)) FROM (SELECT id, spark_partition_id() AS r FROM"
                             + " (SELECT /*+ REPARTITION(3) */ * FROM (" + SOME + ")))"),
+            Map.entry("later samples", Cells.SAMPLE_LATER.of(SOME)),
+            Map.entry(
+                    "later samples of a join",
+                    Cells.SAMPLE_LATER.of("SELECT /*+ BROADCAST(c) */ s.id FROM shipments s JOIN customers c"
+                            + " ON s.customer_id = c.id % 1000 WHERE weight_kg < 5")),
             Map.entry("a random split", Cells.RANDOM_SPLIT.of(SOME)),
             Map.entry("the first row of each partition", Cells.FIRST_OF_EACH_PARTITION.of(SOME)),
             Map.entry(

@@ -63,8 +63,8 @@ public final class Cutter {
         return cut(whole, Need.ROWS);
     }
 
-    /** The result has plain Spark's partitions, since any later statement may sample them. */
-    public List<Fragment> cutForCache(SparkPlan whole) {
+    /** The result has plain Spark's partitions, for a cache or an RDD, which later code may sample. */
+    public List<Fragment> cutKeepingPartitions(SparkPlan whole) {
         return cut(whole, followsAScan(whole) ? Need.PARTITIONS : Need.ROWS);
     }
 
@@ -88,6 +88,7 @@ public final class Cutter {
             for (Shard shard : shards) {
                 fragment.parts.add(new Fragment.Part(List.of(shard), constants, constants.and(of(plan, shard))));
             }
+            fragment.interleaving = need == Need.ROWS ? null : new Interleaving(fragment.scans.get(0), folders);
         } else {
             fragment.parts.add(new Fragment.Part(shards, constants, constants.and(of(plan))));
         }
@@ -111,7 +112,7 @@ public final class Cutter {
             fragment.feed(shuffle.child(), shared(shuffle, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
-            scan.keepsPartitions |= need != Need.ROWS;
+            scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
             if (!fragment.scans.contains(scan)) {
                 fragment.scans.add(scan);
             }
@@ -136,10 +137,10 @@ public final class Cutter {
         if (need == Need.FILE || step instanceof Exchange || Steps.holdsObjects(step) || !goesHome(step)) {
             return Kind.FINAL;
         }
-        if (need == Need.ROWS && splits(step)) {
+        if (splits(step) && (need == Need.ROWS || goesRowByRow(step))) {
             return Kind.SPLIT;
         }
-        boolean wanted = need != Need.ROWS
+        boolean wanted = splits(step)
                 || needsOneSite(step)
                 || !Plans.children(step).stream().allMatch(this::goesHome);
         return wanted && canMove(step) ? Kind.WHOLE : Kind.FINAL;
@@ -176,6 +177,12 @@ public final class Cutter {
                         .allMatch(child -> !(child instanceof BroadcastExchangeExec) || goesHome(child))
                 && streamed != null
                 && splits(streamed);
+    }
+
+    /** For a step that splits: whether its pieces can be {@linkplain Interleaving put back} into plain Spark's partitions. */
+    private static boolean goesRowByRow(SparkPlan step) {
+        SparkPlan streamed = streamedChild(step);
+        return streamed == null || (Steps.goesRowByRow(step) && goesRowByRow(streamed));
     }
 
     /** Whether it, or a step whose rows it streams, needs all of some table in one place. */

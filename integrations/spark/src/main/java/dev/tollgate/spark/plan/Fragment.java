@@ -34,6 +34,9 @@ public final class Fragment {
     final List<Part> parts = new ArrayList<>();
     final List<Scan> scans = new ArrayList<>();
 
+    @Nullable
+    Interleaving interleaving;
+
     private final Set<Fragment> feeds = new LinkedHashSet<>();
     private final IdentityHashMap<SparkPlan, Fragment> feedsByStep = new IdentityHashMap<>();
 
@@ -45,6 +48,11 @@ public final class Fragment {
 
     public List<Part> parts() {
         return parts;
+    }
+
+    /** Null unless it is split, and the steps above need plain Spark's partitions. */
+    public @Nullable Interleaving interleaving() {
+        return interleaving;
     }
 
     /** Those whose rows it reads. Outside a final fragment, all are broadcasts. */

@@ -42,11 +42,15 @@ public record Shard(Scan scan, Folder folder, List<Scan.File> files) {
         return slices;
     }
 
-    /** Each site's partitions, in the order of the rows. */
-    public Map<String, List<FilePartition>> deal(Map<String, Double> shares) {
-        List<FilePartition> partitions = Stream.of(read(Map.of()).inputRDD().partitions())
+    /** Those that Spark makes of these files alone. */
+    public List<FilePartition> partitions() {
+        return Stream.of(read(Map.of()).inputRDD().partitions())
                 .map(FilePartition.class::cast)
                 .toList();
+    }
+
+    /** Each site's partitions, in the order of the rows. */
+    public Map<String, List<FilePartition>> deal(List<FilePartition> partitions, Map<String, Double> shares) {
         List<Long> bytes = partitions.stream()
                 .map(partition -> Stream.of(partition.files())
                         .mapToLong(PartitionedFile::length)

@@ -95,6 +95,15 @@ public final class Steps {
             BroadcastHashJoinExec.class,
             BroadcastNestedLoopJoinExec.class);
 
+    /** Those of them that make each row's output from that row alone, in order. */
+    private static final Set<Class<?>> ROW_BY_ROW = Set.of(
+            FilterExec.class,
+            ProjectExec.class,
+            ExpandExec.class,
+            GenerateExec.class,
+            BroadcastHashJoinExec.class,
+            BroadcastNestedLoopJoinExec.class);
+
     /** These may run at any site that has all their input. */
     private static final Set<Class<?>> AT_ANY_SITE = Set.of(
             FileSourceScanExec.class,
@@ -191,6 +200,10 @@ public final class Steps {
                         .allMatch(wanted ->
                                 wanted instanceof UnspecifiedDistribution$ || wanted instanceof BroadcastDistribution)
                 && !mayStartJobs(step);
+    }
+
+    static boolean goesRowByRow(SparkPlan step) {
+        return ROW_BY_ROW.contains(step.getClass());
     }
 
     /** A sort's shuffle sends the driver a sample of its keys. */

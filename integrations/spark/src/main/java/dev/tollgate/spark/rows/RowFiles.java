@@ -40,7 +40,7 @@ public final class RowFiles {
     private static final int END = -1;
     private static final int BUFFER_BYTES = 4096;
 
-    /** One partition. If it has no rows it has no bytes, and its file need not exist. */
+    /** A partition, or a piece of one. If it has no rows it has no bytes, and its file need not exist. */
     public record Segment(String file, long offset, long bytes) implements Serializable {}
 
     private RowFiles() {}
@@ -153,15 +153,22 @@ public final class RowFiles {
         }
     }
 
-    /** A partition for each segment. A task that is killed stops at its next row. */
-    public static RDD<InternalRow> rdd(SparkContext spark, List<Segment> segments, int columns) {
+    public static List<Segment> inOrder(List<List<Segment>> partitions) {
+        return partitions.stream().flatMap(List::stream).toList();
+    }
+
+    /** A task that is killed stops at its next row. */
+    public static RDD<InternalRow> rdd(SparkContext spark, List<List<Segment>> partitions, int columns) {
         JavaSparkContext context = new JavaSparkContext(spark);
-        if (segments.isEmpty()) {
+        if (partitions.isEmpty()) {
             return context.<InternalRow>emptyRDD().rdd();
         }
-        return context.parallelize(segments, segments.size())
-                .<InternalRow>flatMap(segment -> {
-                    Reader rows = new Reader(List.of(segment), columns);
+        // Spark may send these with Kryo, which cannot rebuild an immutable list.
+        List<Segment[]> arrays =
+                partitions.stream().map(own -> own.toArray(Segment[]::new)).toList();
+        return context.parallelize(arrays, arrays.size())
+                .<InternalRow>flatMap(partition -> {
+                    Reader rows = new Reader(List.of(partition), columns);
                     TaskContext task = TaskContext.get();
                     task.addTaskCompletionListener((TaskCompletionListener) done -> rows.close());
                     return CollectionConverters.asJava(

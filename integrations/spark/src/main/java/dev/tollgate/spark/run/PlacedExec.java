@@ -167,7 +167,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
             Ready ready = value.ready;
             if (ready == null) {
                 ready = run(
-                        statement -> statement.runForCache(value.plan),
+                        statement -> statement.runKeepingPartitions(value.plan, any -> {}),
                         (statement, result) -> new Ready(rdd(statement, result), result.residency()));
                 value.ready = ready;
             }
@@ -199,7 +199,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     }
 
     private Statement.Result runForAnyCaller(Statement statement) {
-        return statement.run(value.plan, this::checkForAnyCaller);
+        return statement.runKeepingPartitions(value.plan, this::checkForAnyCaller);
     }
 
     private void checkForAnyCaller(Residency rows) {

@@ -29,7 +29,7 @@ final class Scratch {
     private static final Logger LOG = LoggerFactory.getLogger(Scratch.class);
 
     private final Application application;
-    private final Settings.Site home;
+    final Settings.Site home;
     private final ScratchOwner owner;
     private final String folder;
     private final Set<String> sitesUsed = ConcurrentHashMap.newKeySet();
@@ -45,10 +45,6 @@ final class Scratch {
         return outputs.stream()
                 .flatMap(output -> RowFiles.segments(Path.of(site.scratch(), output.file()), output.lengths()).stream())
                 .toList();
-    }
-
-    List<RowFiles.Segment> atHome(List<Work.Output> outputs) {
-        return segments(home, outputs);
     }
 
     Path atHome(Work.Output output) {

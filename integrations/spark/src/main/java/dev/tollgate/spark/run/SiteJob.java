@@ -21,12 +21,14 @@ import dev.tollgate.spark.rows.RowFiles;
 import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.rows.SliceRdd;
 import dev.tollgate.spark.rows.TopRows;
+import dev.tollgate.spark.settings.Settings;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
@@ -127,14 +129,17 @@ final class SiteJob {
         Fragment feed = fragment.feedOf(step);
         if (step instanceof BroadcastExchangeExec exchange) {
             hidesRowsFromDriver |= feed == null;
-            List<Work.Output> files = feed == null ? write(exchange.child()) : statement.progress.outputs(feed);
+            List<Work.Output> own = feed == null ? write(exchange.child()) : List.of();
+            Function<Settings.Site, List<RowFiles.Segment>> files = site -> feed == null
+                    ? Scratch.segments(site, own)
+                    : RowFiles.inOrder(statement.progress.partitions(feed, site));
             return new FileBroadcastExec(
-                    new FileBroadcastExec.Rows(exchange, Scratch.segments(pin.site(), files), scratch.atHome(files)));
+                    new FileBroadcastExec.Rows(exchange, files.apply(pin.site()), files.apply(scratch.home)));
         }
         if (feed != null) {
-            List<RowFiles.Segment> segments = scratch.atHome(statement.progress.outputs(feed));
+            List<List<RowFiles.Segment>> partitions = statement.progress.partitions(feed, scratch.home);
             return RowsExec.of(
-                    step, RowFiles.rdd(context, segments, step.output().size()));
+                    step, RowFiles.rdd(context, partitions, step.output().size()));
         }
         if (step instanceof FileSourceScanExec scan) {
             return scan(scan);

@@ -10,6 +10,7 @@ import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.Pin;
 import dev.tollgate.spark.executors.Slots;
 import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Interleaving;
 import dev.tollgate.spark.plan.Shard;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.settings.Settings;
@@ -192,14 +193,15 @@ final class Stage {
     private Map<String, List<SiteJob.Read>> reads(
             String id, Demand.Inputs inputs, Work work, Map<String, Double> shares) {
         Map<String, List<SiteJob.Read>> reads = new LinkedHashMap<>();
-        if (shares.size() == 1) {
+        Interleaving interleaving = work.fragment.interleaving();
+        if (shares.size() == 1 && interleaving == null) {
             String site = shares.keySet().iterator().next();
             List<SiteJob.Read> all = new ArrayList<>();
             work.shards().forEach(shard -> all.add(read(id, inputs.first() + all.size(), site, shard, null)));
             return Map.of(site, all);
         }
         Shard shard = work.shards().get(0);
-        shard.deal(shares)
+        shard.deal(interleaving == null ? shard.partitions() : interleaving.piecesOf(shard), shares)
                 .forEach((site, slice) -> reads.put(site, List.of(read(id, inputs.first(), site, shard, slice))));
         return reads;
     }

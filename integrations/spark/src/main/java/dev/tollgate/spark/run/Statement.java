@@ -33,13 +33,15 @@ import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
  */
 public final class Statement implements AutoCloseable {
     /** Rows at the driver's site. */
-    public record Result(List<RowFiles.Segment> partitions, int columns, Residency residency) {
+    public record Result(List<List<RowFiles.Segment>> partitions, int columns, Residency residency) {
         long bytes() {
-            return partitions.stream().mapToLong(RowFiles.Segment::bytes).sum();
+            return RowFiles.inOrder(partitions).stream()
+                    .mapToLong(RowFiles.Segment::bytes)
+                    .sum();
         }
 
         RowFiles.Reader reader() {
-            return new RowFiles.Reader(partitions, columns);
+            return new RowFiles.Reader(RowFiles.inOrder(partitions), columns);
         }
     }
 
@@ -77,8 +79,9 @@ public final class Statement implements AutoCloseable {
         return run(plan, Cutter::cut, true, check);
     }
 
-    Result runForCache(SparkPlan plan) {
-        return run(plan, Cutter::cutForCache, true, any -> {});
+    /** For a cache or an RDD. */
+    Result runKeepingPartitions(SparkPlan plan, Consumer<Residency> check) {
+        return run(plan, Cutter::cutKeepingPartitions, true, check);
     }
 
     /** For a caller that reads the rows itself. */
@@ -132,7 +135,7 @@ public final class Statement implements AutoCloseable {
         check.accept(last.output());
         Plans.nodes(plan).forEach(Statement::makeDeferredRows);
         new QueryRun(this, fragments).execute(moreFollows);
-        return new Result(scratch.atHome(progress.outputs(last)), plan.output().size(), last.output());
+        return new Result(progress.partitions(last, scratch.home), plan.output().size(), last.output());
     }
 
     /** Adds the residency of each value that it puts in. */

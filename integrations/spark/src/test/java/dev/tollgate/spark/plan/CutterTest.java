@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.PlacementException;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,7 +82,7 @@ class CutterTest {
             SELECT id, rand(1) FROM t WHERE k > 1                                          | WHOLE*
             SELECT spark_partition_id() FROM (SELECT /*+ REPARTITION(2) */ id FROM t)      | WHOLE*
             SELECT id FROM t WHERE input_file_name() LIKE '%sin%'                          | WHOLE*
-            SELECT rand(1) FROM (SELECT id FROM t UNION ALL VALUES (1))                    | WHOLE* FINAL
+            SELECT rand(1) FROM (SELECT id FROM t UNION ALL VALUES (1))                    | SPLIT3* FINAL
             SELECT input_file_name() FROM (SELECT /*+ COALESCE(1) */ * FROM (SELECT id FROM t UNION ALL VALUES (1))) | FINAL*
             SELECT k, sum(id), rand(1) FROM t GROUP BY k                                   | WHOLE
             WITH r AS (SELECT id, uuid() u FROM t) SELECT * FROM r a JOIN r b USING (id, u) | WHOLE* FINAL
@@ -94,25 +93,21 @@ class CutterTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            SELECT * FROM t WHERE k > 1                                                    | WHOLE*
-            SELECT /*+ REPARTITION(2) */ id FROM t                                         | WHOLE* FINAL
+            SELECT * FROM t WHERE k > 1                                                    | SPLIT3*
+            SELECT /*+ BROADCAST(small) */ * FROM t JOIN small USING (k)                   | SPLIT1* SPLIT3*
+            SELECT k FROM t UNION ALL SELECT k FROM small                                  | SPLIT3* SPLIT1* FINAL
+            SELECT * FROM t SORT BY k                                                      | WHOLE*
+            SELECT /*+ REPARTITION(2) */ id FROM t                                         | SPLIT3* FINAL
             SELECT k, sum(id) FROM t GROUP BY k                                            | SPLIT3 FINAL
             SELECT id FROM t ORDER BY k LIMIT 3                                            | SPLIT3 FINAL
             SELECT id FROM t LIMIT 3                                                       | SPLIT3 FINAL
             SELECT k, avg(id) FROM counted GROUP BY k                                      | SPLIT1 FINAL
-            SELECT * FROM home                                                             | WHOLE*[fra]
+            SELECT * FROM home                                                             | SPLIT1*[fra]
             """)
-    void aCacheGetsPlainSparksPartitions(String sql, String fragments) {
+    void aCacheOrAnRddGetsPlainSparksPartitions(String sql, String fragments) {
         Dataset<Row> rows = spark.sql(sql);
-        assertThat(describe(cutter(Residency.ANYWHERE).cutForCache(planOf(rows))))
+        assertThat(describe(cutter(Residency.ANYWHERE).cutKeepingPartitions(planOf(rows))))
                 .isEqualTo(fragments);
-    }
-
-    /** An RDD's rows, and so a checkpoint's, are cut as those of any statement are. */
-    @Test
-    @KnownBug("NEW224")
-    void anRddGetsPlainSparksPartitions() {
-        assertThat(cut(spark.table("t"))).isEqualTo("WHOLE*");
     }
 
     @Test
@@ -144,7 +139,7 @@ class CutterTest {
     void anUnknownStepStaysAtHomeAndGetsPlainSparksPartitions() {
         MapPartitionsFunction<Row, Boolean> any =
                 rows -> List.of(rows.hasNext()).iterator();
-        assertThat(cut(spark.table("t").mapPartitions(any, Encoders.BOOLEAN()))).isEqualTo("WHOLE* FINAL");
+        assertThat(cut(spark.table("t").mapPartitions(any, Encoders.BOOLEAN()))).isEqualTo("SPLIT3* FINAL");
     }
 
     @ParameterizedTest
@@ -268,7 +263,7 @@ class CutterTest {
     private static String describe(Fragment fragment) {
         return fragment.kind
                 + (fragment.kind == Fragment.Kind.SPLIT ? "" + fragment.parts.size() : "")
-                + (fragment.scans.stream().anyMatch(Scan::keepsPartitions) ? "*" : "")
+                + (fragment.interleaving != null || fragment.scans.stream().anyMatch(Scan::keepsPartitions) ? "*" : "")
                 + (fragment.output().isAnywhere() ? "" : fragment.output().sites());
     }
 
