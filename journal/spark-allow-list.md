@@ -38,3 +38,4 @@ a partition's, so that optimization is switched off.
 ## The cost
 
 A catalog that wraps Spark's own, such as Iceberg's `SparkSessionCatalog`, now has its Parquet tables refused too. It decides what `DROP` does, so we cannot allow part of it.
+Appends to sources other than JDBC and Kafka are refused, though many would be safe: one that commits and then runs another job could be refused after its change. Kafka's is allowed by reading, and was not run.

@@ -7,6 +7,7 @@ import static org.apache.spark.sql.functions.sum;
 import static org.apache.spark.sql.functions.udf;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.delta.tables.DeltaTable;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -238,6 +239,16 @@ enum Cells {
             return spark.createDataset(context(spark).textFile(path).rdd(), Encoders.STRING())
                     .agg(sum("value"))
                     .collectAsList();
+        }
+    },
+
+    /** It takes the path of a Parquet table. */
+    CONVERT_TO_DELTA {
+        @Override
+        List<Row> run(SparkSession spark, String path) {
+            return List.of(RowFactory.create(DeltaTable.convertToDelta(spark, "parquet.`" + path + "`")
+                    .toDF()
+                    .count()));
         }
     },
 

@@ -73,6 +73,11 @@ record DeltaTables(Trial trial) {
                 placed,
                 create("loose", written.resolve("loose")) + "SELECT seq FROM readings WHERE origin = 'fra' AND day = 1",
                 "readings-fra may reach only [fra]");
+        Path files = written.resolve("files");
+        plain.rows("CREATE TABLE files USING parquet LOCATION '" + files + "' AS SELECT id FROM range(7)");
+        trial.checks.that(
+                placed.rows(Cells.CONVERT_TO_DELTA.of(files.toString())).equals(List.of("7")),
+                "a table at the driver's site was not converted");
         homeIsFullAfterACommit(placed, written.resolve("crowded"));
     }
 

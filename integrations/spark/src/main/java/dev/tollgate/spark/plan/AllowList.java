@@ -22,7 +22,10 @@ import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.datasources.CatalogFileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
+import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
 import org.apache.spark.sql.execution.streaming.MetadataLogFileIndex;
 import scala.runtime.BoxedUnit;
 
@@ -52,6 +55,13 @@ public final class AllowList {
     /** These only name files. Another could read rows or statistics to choose them. */
     private static final Set<Class<?>> FILE_INDEXES =
             Set.of(CatalogFileIndex.class, InMemoryFileIndex.class, MetadataLogFileIndex.class);
+
+    /** Each appends by one job. Another source could commit, and then start a job that is refused. */
+    private static final Set<String> SINKS = Set.of(
+            "org.apache.spark.sql.execution.datasources.jdbc.JDBCRelation",
+            "org.apache.spark.sql.execution.datasources.jdbc.JdbcRelationProvider",
+            "org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTable",
+            "org.apache.spark.sql.kafka010.KafkaSourceProvider");
 
     /**
      * Each touches only the session or a catalog, reads by a plan of its own, or has its files checked by {@code Destinations}
@@ -115,21 +125,28 @@ public final class AllowList {
         Object inner = command instanceof ExecutedCommandExec run
                 ? run.cmd()
                 : command instanceof DataWritingCommandExec write ? write.cmd() : command;
-        if (!COMMANDS.contains(inner.getClass().getName()) && !isDeltas(inner)) {
-            throw new PlacementException("Tollgate cannot tell what "
-                    + inner.getClass().getSimpleName() + " reads or changes. It supports tables of files and Delta's,"
-                    + " and appends to a database.");
+        check(inner, COMMANDS);
+        if (inner instanceof SaveIntoDataSourceCommand save) {
+            check(save.dataSource(), SINKS);
+        } else if (inner instanceof InsertIntoDataSourceCommand insert) {
+            check(insert.logicalRelation().relation(), SINKS);
+        } else if (inner instanceof V1FallbackWriters write) {
+            check(write.table(), SINKS);
         }
     }
 
     /** Whether a command, table or relation is of one of Delta's own classes. Delta is not on every class path. */
     public static boolean isDeltas(Object part) {
-        return isDeltas(part.getClass());
+        String name = part.getClass().getName();
+        return name.startsWith("org.apache.spark.sql.delta.") || name.startsWith("io.delta.");
     }
 
-    public static boolean isDeltas(Class<?> type) {
-        return type.getName().startsWith("org.apache.spark.sql.delta.")
-                || type.getName().startsWith("io.delta.");
+    private static void check(Object part, Set<String> known) {
+        if (!known.contains(part.getClass().getName()) && !isDeltas(part)) {
+            throw new PlacementException(
+                    "Tollgate cannot tell what " + part.getClass().getName()
+                            + " reads or changes. It supports tables of files and Delta's, and appends to JDBC and Kafka.");
+        }
     }
 
     /** A leaf without statistics is a name in a command, and has no rows. */

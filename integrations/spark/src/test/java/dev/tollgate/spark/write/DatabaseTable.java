@@ -9,7 +9,7 @@ import org.apache.spark.sql.connector.write.V1Write;
 import org.apache.spark.sql.connector.write.WriteBuilder;
 import org.apache.spark.sql.types.StructType;
 
-/** It is written as a table of Spark's JDBC catalog is. */
+/** Another library's table, which is written as one of Spark's JDBC catalog is. */
 final class DatabaseTable implements SupportsWrite, SupportsTruncate {
     @Override
     public String name() {

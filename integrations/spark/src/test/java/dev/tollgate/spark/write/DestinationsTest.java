@@ -11,6 +11,7 @@ import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Residency;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
@@ -23,7 +24,11 @@ import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
+import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.jdbc.JDBCOptions;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTable;
+import org.apache.spark.sql.types.StructType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -181,7 +186,11 @@ class DestinationsTest {
 
     @Test
     void aDatabasesTableIsOnlyAppendedTo() throws Exception {
-        var table = DataSourceV2Relation.create(new DatabaseTable(), Option.empty(), Option.empty());
+        // Spark wants a driver's class, and loads none while it plans.
+        var connection = new JDBCOptions(
+                "jdbc:none:", "t", Map$.MODULE$.<String, String>empty().updated("driver", Object.class.getName()));
+        var database = new JDBCTable(Identifier.of(new String[0], "t"), StructType.fromDDL("id BIGINT"), connection);
+        var table = DataSourceV2Relation.create(database, Option.empty(), Option.empty());
         LogicalPlan rows = spark.range(3).queryExecution().analyzed();
         Map<String, String> options = Map$.MODULE$.empty();
         destinations.check(plan(AppendData.byPosition(table, rows, options)));
@@ -192,6 +201,22 @@ class DestinationsTest {
                 .hasMessageContaining("before Tollgate has admitted");
         check("CREATE TABLE IF NOT EXISTS own.t USING jdbc AS SELECT 1 AS id");
         check("CREATE TABLE own.files USING parquet AS SELECT 1 AS id");
+    }
+
+    @Test
+    void anUnknownSourceIsNotAppendedTo() {
+        var table = DataSourceV2Relation.create(new DatabaseTable(), Option.empty(), Option.empty());
+        LogicalPlan rows = spark.range(3).queryExecution().analyzed();
+        SparkPlan append = plan(AppendData.byPosition(table, rows, Map$.MODULE$.empty()));
+        assertThatThrownBy(() -> destinations.check(append)).hasMessageContaining("DatabaseTable reads or changes");
+        SparkPlan save = plan(new SaveIntoDataSourceCommand(
+                rows,
+                (context, mode, options, data) -> {
+                    throw new AssertionError("It was called.");
+                },
+                Map$.MODULE$.empty(),
+                SaveMode.Append));
+        assertThatThrownBy(() -> destinations.check(save)).hasMessageContaining("reads or changes");
     }
 
     @ParameterizedTest
