@@ -13,4 +13,4 @@ Age no longer clears away a folder that the driver failed to delete at another s
 
 **Test.** `ScratchOwnerTest`. **Rerun.** The tester's script counts all 30,000 rows after the restart.
 
-**Not covered,** by reading. Folders at other sites are not touched. A statement that waits 7 days between two stages fails, if another application has swept such a folder meanwhile.
+Folders at other sites are not touched. Rows that are swept there are made again: see [W13](bug-W13-three-narrow-cases.md).

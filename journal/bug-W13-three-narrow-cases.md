@@ -1,6 +1,6 @@
 # W13. Three fixes each left a wrong result with no test
 
-Status: open
+Status: fixed
 
 ## A Delta log in one of several copies
 
@@ -14,7 +14,11 @@ The rest of [NEW206](bug-NEW206-new-delta-table-abroad.md). Two ways still wrote
 
 ## Lost scratch files
 
-The rest of [NEW220](bug-NEW220-live-cache-taken-for-an-orphan.md). Not fixed yet.
+The rest of [NEW220](bug-NEW220-live-cache-taken-for-an-orphan.md). A statement that waited a week between two stages failed, if another application had swept its folder at another site meanwhile.
+
+A work whose output the relay no longer finds now runs again, at most twice. To touch the folders there every hour would need an executor at each site all week, and would not help against any other cleaner.
+
+**Test.** `LostScratch`, in `testing/spark/run leases`, deletes a statement's rows at sin before they are fetched.
 
 ## A raised guarantee
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -127,6 +128,16 @@ final class Estate {
                         Stream.of(arguments).skip(1))
                 .flatMap(words -> words)
                 .toArray());
+    }
+
+    void changeTopology(Consumer<JsonNode> change) throws IOException {
+        Path command = processes.home.resolve("bin/tollgate");
+        Path file = dir.resolve("changed.json");
+        Processes.run(command, "topology", "show", "--url", url("agent", Lake.HOME), "--out", file);
+        JsonNode topology = Processes.JSON.readTree(file.toFile());
+        change.accept(topology);
+        Processes.JSON.writeValue(file.toFile(), topology);
+        Processes.run(command, "topology", "apply", file, "--url", url("agent", Lake.HOME));
     }
 
     /** All that Spark needs in order to use this cluster. */

@@ -78,7 +78,9 @@ public final class Main {
                 Analyst analyst = trial.untimed(FaultyFileSystem.SETTINGS);
                 new Layouts(trial, analyst).run();
                 new Leases(trial, analyst).run();
+                new LostScratch(trial, analyst).run();
                 new Hub(trial, analyst).run();
+                new DrainedSite(trial, analyst).run();
             }
             case "sessions" -> new Sessions(new Trial(processes, checks, 100, 0)).run();
             case "thrift" -> {

@@ -57,7 +57,7 @@ public final class RelayFault extends IOException {
         return status == 429;
     }
 
-    boolean isMissing() {
+    public boolean isMissing() {
         return status == 404;
     }
 

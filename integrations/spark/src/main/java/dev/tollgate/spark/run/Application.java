@@ -4,6 +4,7 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.sizing.Sizes;
 import dev.tollgate.spark.PlacementException;
@@ -21,12 +22,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerApplicationEnd;
@@ -126,6 +129,19 @@ public final class Application extends SparkListener {
                 .forEach(site -> cores.computeIfPresent(
                         site.name(), (name, own) -> (int) Math.min(own, site.millicores() / 1000)));
         return cores;
+    }
+
+    /** Those that take no new work. A draining site's files are still read. */
+    Set<String> closedSites() {
+        return topology().sites().stream()
+                .filter(site -> site.state() != Site.State.ACTIVE)
+                .map(Site::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** A rejection may be the first sign of a change. */
+    synchronized void forgetTopology() {
+        topology = null;
     }
 
     private synchronized Topology topology() {

@@ -37,7 +37,7 @@ final class Estimates {
     /**
      * What a work needs in order to run.
      *
-     * @param site where the fewest bytes would move for it, its output included
+     * @param site the open one where the fewest bytes would move for it, its output included
      * @param readGb what it would then read from other sites, by the site at the far end from the driver's
      */
     record Run(double coreS, int cores, double outputGb, String site, Map<String, Double> readGb) {
@@ -48,6 +48,7 @@ final class Estimates {
 
     final Limits limits;
     final String home;
+    final Set<String> closedSites;
 
     private final Application application;
     private final Progress progress;
@@ -61,6 +62,7 @@ final class Estimates {
         application = statement.application;
         progress = statement.progress;
         home = application.settings.home();
+        closedSites = application.closedSites();
         this.limits = limits;
         this.lost = lost;
     }
@@ -120,12 +122,13 @@ final class Estimates {
                         .max(Long::compare)
                         .orElse(1L);
         double wanted = Math.max((double) folders, Math.ceil(expected.coreS() / limits.targetS()));
+        Comparator<String> openFirst = Comparator.comparing(closedSites::contains);
         Comparator<String> byInput = Comparator.comparingDouble(site -> total(readGb(work, site)));
         Comparator<String> byAll = Comparator.comparingDouble(
                 site -> total(readGb(work, site)) + (site.equals(home) ? 0 : expected.movedGb()));
         String site = limits.sites().stream()
                 .filter(candidate -> mayRunAt(work, candidate))
-                .min(byAll.thenComparing(byInput))
+                .min(openFirst.thenComparing(byAll).thenComparing(byInput))
                 .orElse(home);
         int cores = (int) Math.max(1, Math.min(limits.coresOfOneWork(), wanted));
         return new Run(expected.coreS(), cores, expected.movedGb(), site, readGb(work, site));

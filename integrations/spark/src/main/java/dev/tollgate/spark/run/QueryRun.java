@@ -137,6 +137,10 @@ final class QueryRun {
                 stage = new Stage(statement, pins, demand, answer);
                 return stage;
             }
+            application.forgetTopology();
+            if (!application.closedSites().equals(estimates.closedSites)) {
+                continue; // Its planned time was for other transfers.
+            }
             if (Admission.isTooLarge(no) && (demand.cores() > 1 || rate > LEAST_RATE)) {
                 mostCores = demand.cores() > 1 ? demand.cores() / 2 : mostCores;
                 rate /= 2;
@@ -183,6 +187,7 @@ final class QueryRun {
             }
         }
         explained |= pins.lostAny();
+        explained |= fault instanceof Work.LostOutput gone && gone.work.remake();
         if (RelayFault.isOverDeclared(fault) && margin < MOST_MARGIN) {
             margin *= wholeFiles ? MARGIN_GROWTH : 1;
             wholeFiles = true;

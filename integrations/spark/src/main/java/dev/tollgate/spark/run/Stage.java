@@ -13,6 +13,7 @@ import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Interleaving;
 import dev.tollgate.spark.plan.Shard;
 import dev.tollgate.spark.relay.RelayClient;
+import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -241,6 +242,8 @@ final class Stage {
                     try {
                         file.copyTo(statement.scratch.atHome(output));
                         return true;
+                    } catch (RelayFault fault) {
+                        throw fault.isMissing() ? new Work.LostOutput(work, fault) : fault;
                     } finally {
                         turns.release();
                     }

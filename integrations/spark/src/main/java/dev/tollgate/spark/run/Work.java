@@ -2,6 +2,7 @@ package dev.tollgate.spark.run;
 
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Shard;
+import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,21 @@ final class Work {
         }
     }
 
+    /** Its output is gone from a site's scratch folder, which other applications sweep too. */
+    static final class LostOutput extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final transient Work work;
+
+        LostOutput(Work work, IOException cause) {
+            super(cause.getMessage(), cause);
+            this.work = work;
+        }
+    }
+
+    /** A relay that exposes another folder than Spark writes to would never find an output. */
+    private static final int MOST_REMAKES = 2;
+
     final Fragment fragment;
     final Fragment.Part part;
 
@@ -33,6 +49,7 @@ final class Work {
     volatile boolean fetched;
 
     volatile double coreS;
+    private int remakes;
 
     Work(Fragment fragment, Fragment.Part part) {
         this.fragment = fragment;
@@ -44,6 +61,12 @@ final class Work {
         if (!fetched && outputs().anyMatch(output -> lostSites.contains(output.site()))) {
             made = null;
         }
+    }
+
+    /** Has it run again for a lost output, unless it has too often. */
+    boolean remake() {
+        made = null;
+        return ++remakes <= MOST_REMAKES;
     }
 
     List<Shard> shards() {
