@@ -1,6 +1,7 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Starts;
 import dev.tollgate.replica.store.Starts.Start;
 import dev.tollgate.replica.store.Terms;
 import java.util.List;
@@ -21,6 +22,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param voters by its log, with both the old and the new ones while they change
      * @param listed how many replicas its configuration file lists
      * @param starts its stored {@link Roster}. Null from the release before this one, which passes over it.
+     * @param joined those of the roster's starts that were about to take part. Null if it does not tell them apart.
      * @param founding the digest of what its log starts from. Null likewise.
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
@@ -34,6 +36,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             Contact contact,
             Callback callback,
             @Nullable Map<String, Start> starts,
+            @Nullable Map<String, Start> joined,
             @Nullable String founding,
             long origin,
             @Nullable Terms terms) {}
@@ -83,6 +86,12 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
 
     boolean leads() {
         return details.leads;
+    }
+
+    /** Its stored {@link Roster}, or null if it keeps none. */
+    @Nullable
+    Starts roster() {
+        return details.starts == null ? null : new Starts(details.starts, details.joined, null, false);
     }
 
     int voterCount() {

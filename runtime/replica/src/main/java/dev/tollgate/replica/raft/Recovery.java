@@ -142,7 +142,12 @@ final class Recovery {
                     ? findFloor(members, awaited, counted(heard))
                     : null;
             if (floor != null && !stranger) {
-                learn(floor);
+                if (roster.hasJoined()) {
+                    learn(floor);
+                } else if (canBeFed(floor, heard.values())) {
+                    // The floor is found again, from answers that have stored this.
+                    roster.join();
+                }
             }
         }
         if ((!seal.holds() || seal.isTorn()) && roster.holdsName() && rule.caughtUp() && hasSyncedFloor()) {
@@ -175,6 +180,20 @@ final class Recovery {
             }
         }
         return new Awaited(everyone, true);
+    }
+
+    /** If no replica has what a witness saw, no leader will come, and the right folders may yet be put back. */
+    private boolean canBeFed(Floor floor, Collection<PeerStatus> heard) {
+        Position seen = witnesses.ahead();
+        String objection = witnesses.objection();
+        if (objection == null
+                || floor.position().reaches(seen)
+                || Witnesses.overriddenBetween(seen.term(), floor.term())
+                || heard.stream().anyMatch(PeerStatus::leads)) {
+            return true;
+        }
+        obstacle = objection;
+        return false;
     }
 
     private boolean hasSyncedFloor() {
@@ -238,6 +257,7 @@ final class Recovery {
         stranger = provenance.isStranger(members.self());
         owesOverride = stranger;
         if (!stranger) {
+            roster.join();
             Floor floor = highest(withoutStrangers(heard, provenance));
             goesOnWith = heard.entrySet().stream()
                     .collect(toUnmodifiableMap(

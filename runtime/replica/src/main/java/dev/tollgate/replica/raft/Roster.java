@@ -11,57 +11,80 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest process to have started under each replica's name. A starting replica numbers itself after all that the
- * others know of, and counts an answer only from one that has stored that number. From then on none of them counts an
- * earlier process of that name, whichever it dials. A folder that an earlier process left is known by the same means.
+ * The processes that have started under each replica's name. A process makes two claims, and counts an answer only from
+ * a replica that has stored those that it has made. They are checked in testing/spin/restart/roster.pml.
+ *
+ * <ol>
+ *   <li>It <em>takes the name</em>, with a number after all that the others know of. From then on none of them counts an
+ *       earlier process of that name, whichever it dials.
+ *   <li>It <em>joins</em>, before its first vote or record. Any other folder of that replica may then lack what it
+ *       acknowledges, and loses its seal on hearing of this. A process that only waits never joins, so a start without
+ *       the data volume leaves that volume sealed.
+ * </ol>
  */
 final class Roster {
+    /** What a process says of itself in each request. Its number is zero until it has taken its name. */
+    record Claim(Start start, boolean joined) {}
+
     private final DataFolder data;
     private final Seal seal;
     private final String self;
     private final long incarnation;
-    private final Map<String, Start> known;
+    private final Map<String, Start> latest;
+    private final Map<String, Start> joined;
 
-    /** The last process that used this folder. */
+    /** The last process that took the name on this folder. */
     private final @Nullable Start ofFolder;
+
+    /** The last one that was known here to have joined. If it ran elsewhere, the seal is gone already. */
+    private final @Nullable Start joinedBefore;
 
     private final boolean downgraded;
 
-    private volatile Map<String, Start> saved;
-    private volatile @Nullable Start own;
+    private volatile Starts saved;
+    private volatile Claim own;
 
     Roster(DataFolder data, Seal seal, String self, long incarnation) throws IOException {
         this.data = data;
+        this.seal = seal;
         this.self = self;
         this.incarnation = incarnation;
+        own = new Claim(new Start(0, incarnation), false);
         Starts stored = Starts.read(data);
-        ofFolder = stored.byReplica().get(self);
+        joinedBefore = stored.joined().get(self);
+        ofFolder = stored.ofFolder() != null ? stored.ofFolder() : joinedBefore;
         downgraded = stored.outdated();
-        known = new ConcurrentHashMap<>(stored.byReplica());
+        latest = new ConcurrentHashMap<>(stored.byReplica());
+        joined = new ConcurrentHashMap<>(stored.joined());
         if (downgraded) {
             // They would bar the processes that now run.
-            known.keySet().retainAll(Set.of(self));
+            latest.keySet().retainAll(Set.of(self));
+            joined.keySet().retainAll(Set.of(self));
         }
-        saved = Map.copyOf(known);
-        this.seal = seal;
+        saved = now();
     }
 
     /** It has its effect at once, and is told to others once {@link #save} has run. */
-    void note(String name, Start start) {
-        known.merge(name, start, (one, other) -> one.compareTo(other) >= 0 ? one : other);
+    void note(String name, Claim claim) {
+        latest.merge(name, claim.start, Roster::later);
+        if (claim.joined) {
+            joined.merge(name, claim.start, Roster::later);
+        }
+    }
+
+    private static Start later(Start one, Start other) {
+        return one.compareTo(other) >= 0 ? one : other;
     }
 
     /** A process of an earlier release has no number. If it is seen to start, as in a downgrade, it is given one. */
     void heard(String name, PeerStatus status) {
-        Map<String, Start> starts = status.details().starts();
-        if (starts != null) {
-            starts.forEach(this::note);
-        } else if (status.isStarting()) {
-            known.computeIfPresent(
-                    name,
-                    (same, last) -> last.incarnation() == status.incarnation()
-                            ? last
-                            : new Start(last.number() + 1, status.incarnation(), last.line()));
+        Starts theirs = status.roster();
+        Start last = latest.get(name);
+        if (theirs != null) {
+            theirs.byReplica().forEach((replica, start) -> note(replica, new Claim(start, false)));
+            theirs.joined().forEach((replica, start) -> note(replica, new Claim(start, true)));
+        } else if (status.isStarting() && last != null && last.incarnation() != status.incarnation()) {
+            note(name, new Claim(new Start(last.number() + 1, status.incarnation(), last.line()), true));
         }
     }
 
@@ -70,65 +93,95 @@ final class Roster {
     }
 
     boolean isLatest(String name, long process) {
-        Start latest = known.get(name);
-        return latest == null || latest.incarnation() == process;
+        Start start = latest.get(name);
+        return start == null || start.incarnation() == process;
     }
 
-    /** Whether that replica has stored the start of this process. One of an earlier release stores none. */
+    /** Whether that replica has stored all that this process claims. One of an earlier release stores nothing. */
     boolean isKnownTo(PeerStatus status) {
-        Map<String, Start> starts = status.details().starts();
-        Start start = own;
-        return start != null && (starts == null || start.equals(starts.get(self)));
+        Starts theirs = status.roster();
+        Claim claim = own;
+        if (theirs == null) {
+            return hasNumber();
+        }
+        return claim.start.equals(theirs.byReplica().get(self))
+                && (!claim.joined || claim.start.equals(theirs.joined().get(self)));
     }
 
     /** Whether this process has a number, and knows of no later one. */
     boolean holdsName() {
-        return own != null && isLatest(self, incarnation);
+        return hasNumber() && isLatest(self, incarnation);
     }
 
     boolean isSuperseded() {
-        return own != null && !isLatest(self, incarnation);
+        return hasNumber() && !isLatest(self, incarnation);
+    }
+
+    private boolean hasNumber() {
+        return own.start.number() > 0;
+    }
+
+    boolean hasJoined() {
+        return own.joined;
     }
 
     /** The date only makes it likely that a start which few have heard of is passed too. */
     void takeName() throws IOException {
         save();
-        Start last = saved.get(self);
-        Start start =
-                new Start(Math.max(last == null ? 0 : last.number() + 1, System.currentTimeMillis()), incarnation);
-        note(self, start);
+        Start last = saved.byReplica().get(self);
+        long number = Math.max(last == null ? 0 : last.number() + 1, System.currentTimeMillis());
+        claim(new Claim(new Start(number, incarnation), false));
+    }
+
+    /** Call it with the name taken, once nothing else keeps this process from taking part. */
+    void join() throws IOException {
+        claim(new Claim(own.start, true));
+    }
+
+    private void claim(Claim claim) throws IOException {
+        note(self, claim);
         save();
-        own = start;
+        own = claim;
     }
 
-    /** Zero until it has one. */
-    long number() {
-        Start start = own;
-        return start == null ? 0 : start.number();
+    Claim claim() {
+        return own;
     }
 
-    Map<String, Start> saved() {
+    Starts saved() {
         return saved;
     }
 
     /** One thread makes all the calls that write. */
     void save() throws IOException {
-        Map<String, Start> now = Map.copyOf(known);
+        Starts now = now();
         if (now.equals(saved)) {
             return;
         }
-        Start latest = now.get(self);
-        if (latest != null && !ranHere(latest)) {
-            // The replica has run on another folder since this one.
+        Start lastToJoin = now.joined().get(self);
+        if (lastToJoin != null && !ranHere(lastToJoin)) {
+            // The replica has taken part on another folder since this one.
             seal.remove();
         }
-        new Starts(now, downgraded && (latest == null || latest.incarnation() != incarnation)).write(data);
+        now.write(data);
         saved = now;
+    }
+
+    /** It reads in the reverse of the order in which {@link #note} writes, so no start is only among the joined. */
+    private Starts now() {
+        Map<String, Start> joinedNow = Map.copyOf(joined);
+        Map<String, Start> latestNow = Map.copyOf(latest);
+        Start last = latestNow.get(self);
+        if (last != null && last.incarnation() == incarnation) {
+            return new Starts(latestNow, joinedNow, last, false);
+        }
+        return new Starts(latestNow, joinedNow, hasNumber() ? own.start : ofFolder, downgraded);
     }
 
     private boolean ranHere(Start start) {
         return start.incarnation() == incarnation
                 || start.equals(ofFolder)
+                || start.equals(joinedBefore)
                 || (downgraded && ofFolder != null && start.line() == ofFolder.line());
     }
 }

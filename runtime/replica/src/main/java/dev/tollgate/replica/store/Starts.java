@@ -4,15 +4,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * The file that holds the latest start of each replica of the cell, by name.
  *
+ * @param joined the latest start of each that was about to take part.
+ * @param ofFolder the last start on this folder, which no other replica is told of
  * @param outdated an earlier release has run on the folder since, so the processes that it names may be long gone
  */
-public record Starts(Map<String, Start> byReplica, boolean outdated) {
-    private static final Starts NONE = new Starts(Map.of(), false);
+public record Starts(
+        Map<String, Start> byReplica, Map<String, Start> joined, @Nullable Start ofFolder, boolean outdated) {
+    private static final Starts NONE = new Starts(Map.of(), Map.of(), null, false);
+
+    /** The release before this one does not say which starts only waited, so any may have taken part. */
+    public Starts(Map<String, Start> byReplica, @Nullable Map<String, Start> joined, @Nullable Start ofFolder, boolean outdated) {
+        this.byReplica = byReplica;
+        this.joined = joined == null ? byReplica : joined;
+        this.ofFolder = ofFolder;
+        this.outdated = outdated;
+    }
 
     /**
      * One process.
@@ -47,7 +59,8 @@ public record Starts(Map<String, Start> byReplica, boolean outdated) {
     /** Call it before the scratch folder is emptied. */
     static void noteDowngrade(DataFolder data) throws IOException {
         if (!Folders.list(data.scratch()).isEmpty() && !Files.exists(data.startsKeptMark())) {
-            new Starts(read(data).byReplica, true).write(data);
+            Starts stored = read(data);
+            new Starts(stored.byReplica, stored.joined, stored.ofFolder, true).write(data);
         }
     }
 

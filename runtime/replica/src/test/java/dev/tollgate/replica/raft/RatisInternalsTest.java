@@ -188,12 +188,13 @@ class RatisInternalsTest {
     void anAddedFieldCrossesTheWireAndRatisPassesOverIt() throws IOException {
         start(TimeDuration.ONE_DAY);
         RequestVoteRequestProto plain = vote(1);
+        Roster.Claim claim = new Roster.Claim(new Start(7, 42), false);
         RequestVoteRequestProto signed = RequestVoteRequestProto.parseFrom(plain.toBuilder()
-                .setServerRequest(RaftMessages.signed(plain.getServerRequest(), 42, 7))
+                .setServerRequest(RaftMessages.signed(plain.getServerRequest(), claim))
                 .build()
                 .toByteArray());
 
-        assertThat(RaftMessages.sender(signed.getServerRequest())).isEqualTo(new Start(7, 42));
+        assertThat(RaftMessages.sender(signed.getServerRequest())).isEqualTo(claim);
         assertThat(server.requestVote(signed).getServerReply().getSuccess()).isTrue();
     }
 

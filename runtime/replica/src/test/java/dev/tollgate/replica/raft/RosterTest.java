@@ -28,7 +28,7 @@ class RosterTest {
         try (Seal seal = Seal.open(data)) {
             seal.affix();
             Roster first = new Roster(data, seal, "r0", FIRST);
-            first.note("r1", new Start(5, 7));
+            first.note("r1", new Roster.Claim(new Start(5, 7), true));
             first.takeName();
             if (ranHere) {
                 Folders.delete(data.scratch());
@@ -37,7 +37,7 @@ class RosterTest {
             data.claim().close();
             Roster again = new Roster(data, seal, "r0", 15);
 
-            again.note("r0", new Start(first.number() + 1, 13, line));
+            again.note("r0", new Roster.Claim(new Start(first.claim().start().number() + 1, 13, line), true));
             again.takeName();
 
             assertThat(seal.holds()).isEqualTo(sealed);

@@ -75,7 +75,7 @@ class DataFolderTest {
     @Test
     void theStartsOfOtherReplicasOutlastARestartButNotADowngrade() throws IOException {
         DataFolder data = new DataFolder(root, EU);
-        Starts starts = new Starts(Map.of("r1", new Starts.Start(5, 7)), false);
+        Starts starts = new Starts(Map.of("r1", new Starts.Start(5, 7)), Map.of(), null, false);
         data.claim().close();
         starts.write(data);
         Folders.delete(data.scratch());

@@ -44,7 +44,7 @@ class SealTest {
             Map<Path, byte[]> copy = new HashMap<>();
             try (Seal seal = Seal.open(data)) {
                 seal.affix();
-                new Starts(Map.of("r1", new Starts.Start(5, 7)), false).write(data);
+                new Starts(Map.of("r1", new Starts.Start(5, 7)), Map.of(), null, false).write(data);
                 for (Path file : Folders.list(data.root())) {
                     if (Files.isRegularFile(file)) {
                         copy.put(file, Files.readAllBytes(file));
