@@ -13,6 +13,8 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
@@ -56,6 +58,16 @@ public final class Binary {
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }
+    }
+
+    /** For a value that may be too large to hold a second time, or in one array. It closes the stream. */
+    public static void write(OutputStream out, Object value) throws IOException {
+        MAPPER.writeValue(out, value);
+    }
+
+    /** Likewise. */
+    public static <T> T read(InputStream in, Class<T> type) throws IOException {
+        return MAPPER.readValue(in, type);
     }
 
     /** Takes values until there are no more, or they fill about {@code enoughBytes}. They share their field names. */

@@ -2,8 +2,10 @@ package dev.tollgate.replica.refill;
 
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.replica.refill.Protocol.Listing;
+import dev.tollgate.replica.refill.RefillSource.Range;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checksum;
 import dev.tollgate.replica.store.Folders;
@@ -13,7 +15,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -103,14 +107,26 @@ final class Download {
         }
     }
 
-    /** Copies what is missing, and returns the whole checkpoint, checked and synced. */
+    /**
+     * Copies what is missing, and returns the whole checkpoint, checked and synced. The source keeps its checkpoint only
+     * while it is being read, so the files that are here already, which can take hours to check, come last.
+     */
     Checkpoint finish(RefillSource source, IntConsumer progress) throws IOException, InterruptedException {
         Listing listing = source.listing();
+        Map<String, Checksum> files = listing.manifest().files();
+        List<Range> missing = new ArrayList<>();
+        for (Map.Entry<String, Checksum> file : files.entrySet()) {
+            Range rest = rest(file.getKey(), file.getValue());
+            if (rest.from() < rest.to()) {
+                missing.add(rest);
+            }
+        }
+        copy(source, missing, progress);
         Path whole = Files.createDirectories(folder.resolve(Checkpoint.folderName(listing.position())));
-        for (Map.Entry<String, Checksum> file : listing.manifest().files().entrySet()) {
+        for (Map.Entry<String, Checksum> file : files.entrySet()) {
             Path part = part(file.getKey(), file.getValue());
             while (!verified.contains(part)) {
-                copy(source, file.getKey(), file.getValue(), progress);
+                copy(source, List.of(rest(file.getKey(), file.getValue())), progress);
             }
             Files.createLink(Checkpoint.file(whole, file.getKey()), part);
         }
@@ -118,22 +134,31 @@ final class Download {
         return Checkpoint.at(whole);
     }
 
-    private void copy(RefillSource source, String name, Checksum checksum, IntConsumer progress)
+    private Range rest(String name, Checksum checksum) throws IOException {
+        return new Range(name, part(name, checksum).toFile().length(), checksum.bytes());
+    }
+
+    private void copy(RefillSource source, List<Range> ranges, IntConsumer progress)
             throws IOException, InterruptedException {
-        Path part = part(name, checksum);
-        long held = part.toFile().length();
-        try (OutputStream out = Files.newOutputStream(part, CREATE, APPEND)) {
-            source.copy(name, held, checksum.bytes(), out, progress);
-        }
-        if (Checksum.of(part).equals(checksum)) {
-            Folders.sync(part);
-            verified.add(part);
-            return;
-        }
-        Files.delete(part);
-        if (held == 0) {
-            damagedAtSource.add(part);
-            throw new RefillSource.FailedException(source.name() + "'s copy of " + name + " is damaged");
+        RefillSource.Reader reader = source.read(ranges);
+        for (Range range : ranges) {
+            Checksum checksum =
+                    requireNonNull(source.listing().manifest().files().get(range.file()));
+            Path part = part(range.file(), checksum);
+            try (OutputStream out = Files.newOutputStream(part, CREATE, APPEND)) {
+                reader.copy(range, out, progress);
+            }
+            if (Checksum.of(part).equals(checksum)) {
+                Folders.sync(part);
+                verified.add(part);
+            } else {
+                Files.delete(part);
+                if (range.from() == 0) {
+                    damagedAtSource.add(part);
+                    throw new RefillSource.FailedException(
+                            source.name() + "'s copy of " + range.file() + " is damaged");
+                }
+            }
         }
     }
 

@@ -2,12 +2,18 @@ package dev.tollgate.replica.refill;
 
 import dev.tollgate.replica.refill.Protocol.Listing;
 import dev.tollgate.replica.refill.Protocol.Piece;
+import dev.tollgate.replica.store.Checksum;
+import dev.tollgate.replica.store.Manifest;
 import dev.tollgate.replica.store.Position;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +22,7 @@ import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.jspecify.annotations.Nullable;
 
 /** Another replica, as a place to copy from. It has a connection of its own, so that no Raft call queues behind it. */
 final class RefillSource implements AutoCloseable {
@@ -27,43 +34,91 @@ final class RefillSource implements AutoCloseable {
     /** A whole window must cross in this time, so a link needs 7 Mbit/s. */
     private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(20);
 
+    /** The bytes of a file from one offset up to another. */
+    record Range(String file, long from, long to) {}
+
     private final String name;
     private final ManagedChannel channel;
-    private final Future<Listing> listing;
+    private final String group;
+    private final Future<Listing> firstPage;
+    private @Nullable Listing listing;
 
     /** Begins to ask for its latest checkpoint. */
     RefillSource(String name, ManagedChannel channel, String group) {
         this.name = name;
         this.channel = channel;
-        listing = call(Protocol.LIST, new Listing.Request(group), LIST_TIMEOUT);
+        this.group = group;
+        firstPage = page(null);
     }
 
     String name() {
         return name;
     }
 
+    /** All the pages in one. */
     Listing listing() throws IOException, InterruptedException {
-        return await(listing);
+        if (listing == null) {
+            Listing page = await(firstPage);
+            Map<String, Checksum> files = new TreeMap<>(page.manifest().files());
+            while (page.next() != null) {
+                page = await(page(page.next()));
+                files.putAll(page.manifest().files());
+            }
+            listing = new Listing(page.position(), new Manifest(files), null);
+        }
+        return listing;
     }
 
-    void copy(String file, long from, long to, OutputStream out, IntConsumer progress)
-            throws IOException, InterruptedException {
-        Position position = listing().position();
-        Queue<Future<Piece>> window = new ArrayDeque<>();
-        for (long next = from; next < to || !window.isEmpty(); ) {
-            if (next < to && window.size() < PIECES_IN_FLIGHT) {
-                window.add(call(Protocol.READ, new Piece.Request(position, file, next), PIECE_TIMEOUT));
-                next += Protocol.PIECE_BYTES;
-            } else {
+    /** The release before this one answers with all its files, which may be far more than gRPC takes by default. */
+    private Future<Listing> page(Listing.@Nullable Cursor cursor) {
+        CallOptions options = within(LIST_TIMEOUT).withMaxInboundMessageSize(Integer.MAX_VALUE);
+        return call(Protocol.LIST, new Listing.Request(group, Protocol.PAGE_FILES, cursor), options);
+    }
+
+    Reader read(List<Range> ranges) throws IOException, InterruptedException {
+        return new Reader(listing().position(), ranges.iterator());
+    }
+
+    /** Gives the ranges in their order. It asks ahead across them, so that a small file costs no round trip of its own. */
+    final class Reader {
+        private final Position position;
+        private final Iterator<Range> ranges;
+        private final Queue<Future<Piece>> window = new ArrayDeque<>();
+        private Range unasked = new Range("", 0, 0);
+
+        private Reader(Position position, Iterator<Range> ranges) {
+            this.position = position;
+            this.ranges = ranges;
+        }
+
+        /** The range must be the next of those that it was given. */
+        void copy(Range range, OutputStream out, IntConsumer progress) throws IOException, InterruptedException {
+            for (long offset = range.from; offset < range.to; offset += Protocol.PIECE_BYTES) {
+                fillWindow();
                 byte[] bytes = await(window.remove()).bytes();
                 out.write(bytes);
                 progress.accept(bytes.length);
             }
         }
+
+        private void fillWindow() {
+            while (window.size() < PIECES_IN_FLIGHT && (unasked.from < unasked.to || ranges.hasNext())) {
+                if (unasked.from < unasked.to) {
+                    Piece.Request request = new Piece.Request(position, unasked.file, unasked.from);
+                    window.add(call(Protocol.READ, request, within(PIECE_TIMEOUT)));
+                    unasked = new Range(unasked.file, unasked.from + Protocol.PIECE_BYTES, unasked.to);
+                } else {
+                    unasked = ranges.next();
+                }
+            }
+        }
     }
 
-    private <Q, A> Future<A> call(MethodDescriptor<Q, A> method, Q request, Duration timeout) {
-        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    private static CallOptions within(Duration timeout) {
+        return CallOptions.DEFAULT.withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private <Q, A> Future<A> call(MethodDescriptor<Q, A> method, Q request, CallOptions options) {
         return ClientCalls.futureUnaryCall(channel.newCall(method, options), request);
     }
 

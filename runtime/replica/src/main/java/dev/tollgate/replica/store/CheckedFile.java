@@ -12,7 +12,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 
-/** A file of one value. GZIP is here for its checksum as much as for the size. */
+/** A file of one value, which is streamed, since a ledger's may outgrow an array. GZIP is here for its checksum as much as for the size. */
 final class CheckedFile {
     private static final int BUFFER_BYTES = 1 << 16;
 
@@ -20,14 +20,18 @@ final class CheckedFile {
 
     static void write(Path file, Object value) throws IOException {
         try (OutputStream out = new QuickGzip(Files.newOutputStream(file))) {
-            out.write(Binary.encode(value));
+            Binary.write(out, value);
         }
     }
 
+    /** The checksum is at the end, and damaged bytes must not reach the decoder, so the file is read twice. */
     static <T> T read(Path file, Class<T> type) throws IOException {
-        try (InputStream raw = Files.newInputStream(file);
-                InputStream in = new GZIPInputStream(raw, BUFFER_BYTES)) {
-            return Binary.decode(in.readAllBytes(), type);
+        try (InputStream first = Files.newInputStream(file);
+                InputStream check = new GZIPInputStream(first, BUFFER_BYTES);
+                InputStream second = Files.newInputStream(file);
+                InputStream in = new GZIPInputStream(second, BUFFER_BYTES)) {
+            check.transferTo(OutputStream.nullOutputStream());
+            return Binary.read(in, type);
         } catch (ZipException | EOFException fault) {
             throw new DamagedFileException(file, fault);
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
     private static final String VOTERS = "voters.smile";
     private static final String TERMS = "terms.smile";
     private static final Set<String> BESIDE_THE_HISTORY = Set.of(LEDGER, ACTIVITY, VOTERS, TERMS, Manifest.FILE);
+    private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
     /** What a replica saves beside the ledger and the history. */
     public record Extras(
@@ -65,7 +67,7 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
 
     /** For a name that another replica gave. */
     public static Path file(Path folder, String name) throws IOException {
-        if (!name.matches("\\w[\\w.-]*")) {
+        if (!FILE_NAME.matcher(name).matches()) {
             throw new IOException("'" + name + "' is no name of a checkpoint's file");
         }
         return folder.resolve(name);

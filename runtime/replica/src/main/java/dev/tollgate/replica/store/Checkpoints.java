@@ -26,6 +26,11 @@ public final class Checkpoints {
         return all.isEmpty() ? null : Checkpoint.at(folder(all.get(0)));
     }
 
+    /** It neither reads the checkpoint, nor waits while an old one is deleted. Both take long in an old cell. */
+    public @Nullable Position latestPosition() throws IOException {
+        return newestFirst().stream().findFirst().orElse(null);
+    }
+
     List<Path> foldersNewestFirst() throws IOException {
         return newestFirst().stream().map(this::folder).toList();
     }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The checksums of a checkpoint's files, by name. A table that has none can be checked only block by block. */
 public record Manifest(Map<String, Checksum> files) {
@@ -14,6 +15,12 @@ public record Manifest(Map<String, Checksum> files) {
     static Manifest read(Path folder) throws IOException {
         Path file = folder.resolve(FILE);
         return Files.exists(file) ? CheckedFile.read(file, Manifest.class) : EMPTY;
+    }
+
+    /** Changes whenever the folder's manifest does, and is quicker to find. Null if it has none. */
+    public static @Nullable Checksum versionIn(Path folder) throws IOException {
+        Path file = folder.resolve(FILE);
+        return Files.exists(file) ? Checksum.of(file) : null;
     }
 
     public void write(Path folder) throws IOException {

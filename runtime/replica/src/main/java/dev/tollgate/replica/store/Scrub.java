@@ -2,16 +2,18 @@ package dev.tollgate.replica.store;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Reads the latest checkpoint and the log again and again, a file at a time, to find damage while other copies are good. */
+/** Reads the latest checkpoint and the log again and again, bit by bit, to find damage while other copies are good. */
 public final class Scrub {
     /** It takes a twentieth of one disk and core. */
     private static final int REST_PER_WORK = 19;
+
+    private static final int CHECKING_PER_LISTING = 2;
 
     private final DataFolder data;
     private final Checkpoints checkpoints;
@@ -31,7 +33,7 @@ public final class Scrub {
     }
 
     /**
-     * Checks the checkpoint's next file, and returns the milliseconds to rest.
+     * Checks the checkpoint's next files, and returns the milliseconds to rest.
      *
      * @throws IOException if the checkpoint is damaged or cannot be read
      */
@@ -41,22 +43,31 @@ public final class Scrub {
         if (latest == null) {
             return restBetweenPassesMs;
         }
-        String name = new TreeSet<>(latest.fileNames()).higher(lastName);
-        lastName = name == null ? "" : name;
-        if (name == null) {
-            checkpoints.dropAllBut(2);
-            return restBetweenPassesMs;
-        }
-        Path file = latest.folder().resolve(name);
-        try {
-            latest.manifest().verify(file);
-        } catch (IOException fault) {
-            // A checkpoint is dropped by a rename of its whole folder.
-            if (Files.exists(latest.folder())) {
-                throw fault;
+        Set<String> left = new TreeSet<>(latest.fileNames()).tailSet(lastName, false);
+        // Listing an old cell's folder costs far more than checking a file, so each listing serves for many files.
+        long untilNanos = System.nanoTime() + CHECKING_PER_LISTING * (System.nanoTime() - start);
+        for (String name : left) {
+            lastName = name;
+            if (!verify(latest, name) || System.nanoTime() - untilNanos > 0) {
+                return restMs(start);
             }
         }
-        return restMs(start);
+        lastName = "";
+        checkpoints.dropAllBut(2);
+        return Math.max(restBetweenPassesMs, restMs(start));
+    }
+
+    /** False if the checkpoint has been dropped, which is done by a rename of its whole folder. */
+    private static boolean verify(Checkpoint checkpoint, String name) throws IOException {
+        try {
+            checkpoint.manifest().verify(checkpoint.folder().resolve(name));
+            return true;
+        } catch (IOException fault) {
+            if (Files.exists(checkpoint.folder())) {
+                throw fault;
+            }
+            return false;
+        }
     }
 
     /** Checks the log's next segment, and returns it if it is damaged. Only committed ones, which never change. */

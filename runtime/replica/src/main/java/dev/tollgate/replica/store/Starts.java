@@ -15,11 +15,18 @@ import org.slf4j.LoggerFactory;
  * @param outdated an earlier release has run on the folder since, so the processes that it names may be long gone
  */
 public record Starts(
-        Map<String, Start> byReplica, Map<String, Start> joined, @Nullable Start ofFolder, boolean outdated) {
+        Map<String, Start> byReplica,
+        Map<String, Start> joined,
+        @Nullable Start ofFolder,
+        boolean outdated) {
     private static final Starts NONE = new Starts(Map.of(), Map.of(), null, false);
 
     /** The release before this one does not say which starts only waited, so any may have taken part. */
-    public Starts(Map<String, Start> byReplica, @Nullable Map<String, Start> joined, @Nullable Start ofFolder, boolean outdated) {
+    public Starts(
+            Map<String, Start> byReplica,
+            @Nullable Map<String, Start> joined,
+            @Nullable Start ofFolder,
+            boolean outdated) {
         this.byReplica = byReplica;
         this.joined = joined == null ? byReplica : joined;
         this.ofFolder = ofFolder;

@@ -7,6 +7,7 @@ import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.Checksum;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Manifest;
 import java.io.IOException;
@@ -105,6 +106,24 @@ class ResumeTest {
 
         heal();
         assertIsWhole(attempt(refill(), 10), 10);
+    }
+
+    /** Checking what is here can take longer than the source keeps a checkpoint that nobody reads. */
+    @Test
+    void whatIsMissingIsCopiedBeforeWhatIsHeldIsChecked() throws Exception {
+        checkpoint(10, 1);
+        assertIsWhole(attempt(refill(), 10), 10);
+        Path held = ours.incoming().resolve("1_10").resolve("0.sst");
+        Files.write(held, new byte[(int) Files.size(held)]);
+        checkpoint(20, 2);
+        cutAfter = piecesRead.get() + PIECES_PER_TABLE;
+
+        assertThat(attempt(refill(), 20)).isNull();
+
+        assertThat(Folders.list(ours.incoming()))
+                .filteredOn(part -> part.toString().endsWith("-1.sst"))
+                .map(Checksum::of)
+                .containsExactly(files.get("1.sst"));
     }
 
     @Test
