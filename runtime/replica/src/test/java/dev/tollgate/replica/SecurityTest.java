@@ -2,9 +2,23 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Decision;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.Revocations;
+import dev.tollgate.transport.Tls;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,5 +63,78 @@ class SecurityTest {
             cell.awaitObstacle(2, "cannot dial this replica, since its certificate was refused");
             assertThat(cell.get(2).obstacle()).contains("127.0.0.1");
         }
+    }
+
+    @Test
+    void aRevokedFollowerGetsNoMoreEntriesUntilItHasANewCertificate() throws Exception {
+        Certificates authority = new Certificates(root.resolve("authority"));
+        try (TestCell cell = securedCell(authority)) {
+            int revoked = (cell.leader() + 1) % 3;
+            revoke("tls" + revoked, (revoked + 1) % 3);
+            revoke("tls" + revoked, (revoked + 2) % 3);
+            TestCell.awaitTrue(() -> cell.get(revoked).leader() == null);
+
+            List<Decision> decisions = cell.admit("q", 10);
+            assertThat(decisions).allMatch(decision -> cell.get(revoked).find(decision.id()) == null);
+
+            authority.issue(root.resolve("tls" + revoked), authority);
+            cell.awaitAgreement();
+            cell.assertKeeps(decisions);
+        }
+    }
+
+    @Test
+    void theRaftPortClosesTheConnectionOfARevokedCaller() throws Exception {
+        Certificates authority = new Certificates(root.resolve("authority"));
+        try (TestCell cell = securedCell(authority);
+                Tls caller = new Tls(authority.issue(root.resolve("caller"), authority))) {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {caller.keyManager()}, new TrustManager[] {caller.trustManager()}, null);
+            int port = Address.parse(cell.config(0).listen().raft()).port();
+            try (Socket socket = dial(context, port)) {
+                assertThat(socket.getInputStream().read())
+                        .as("the server's settings")
+                        .isNotNegative();
+                revoke("caller", 0);
+                assertThat(endOf(socket)).isTrue();
+            }
+            // The JDK resumes its session, and no certificate is verified then.
+            try (Socket again = dial(context, port)) {
+                assertThat(endOf(again)).isTrue();
+            }
+        }
+    }
+
+    private static Socket dial(SSLContext context, int port) throws IOException {
+        SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket("127.0.0.1", port);
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setApplicationProtocols(new String[] {"h2"});
+        socket.setSSLParameters(parameters);
+        socket.setSoTimeout(30_000);
+        return socket;
+    }
+
+    /** Whether the other end closes it. */
+    private static boolean endOf(Socket socket) {
+        try {
+            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+            return true;
+        } catch (IOException fault) {
+            return !(fault instanceof SocketTimeoutException);
+        }
+    }
+
+    private TestCell securedCell(Certificates authority) throws Exception {
+        TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0);
+        for (int replica = 0; replica < 3; replica++) {
+            cell.security.put(replica, authority.issue(root.resolve("tls" + replica), authority));
+        }
+        cell.startAll().awaitAgreement();
+        return cell;
+    }
+
+    private void revoke(String folder, int atReplica) throws Exception {
+        Path list = root.resolve("tls" + atReplica).resolve(Revocations.FILE);
+        Documents.write(list, Revocations.read(list).with(root.resolve(folder + "/certificate.pem"), Instant.EPOCH));
     }
 }

@@ -31,7 +31,7 @@ public final class Mesh<T> {
 
     private record Line(String address, Lane lane) {}
 
-    private static final String UNWELCOME = "its certificate is revoked, or no trusted authority's, or no peer's";
+    private static final String UNTRUSTED = "its certificate is no trusted authority's";
     private static final long CHECK_CERTIFICATES_MS = 1000;
     private static final long CHECK_SUCCESSOR_MS = 50;
     private static final long RETRY_SUCCESSOR_MS = 10_000;
@@ -138,11 +138,11 @@ public final class Mesh<T> {
     private void open(Connection<T> connection, NetSocket socket, Line line, Dialler by) {
         if (tls != null) {
             X509Certificate[] chain = chainOf(socket);
-            BooleanSupplier welcome = tls.welcomeOf(chain, false);
-            if (chain.length > 0 && welcome.getAsBoolean()) {
-                new Keeper(tls, line, connection, by, chain[0], welcome).check();
+            BooleanSupplier trusted = tls.trustIn(chain);
+            if (chain.length > 0 && trusted.getAsBoolean()) {
+                new Keeper(tls, line, connection, by, trusted).check();
             } else {
-                connection.close(UNWELCOME);
+                connection.close(UNTRUSTED);
             }
         }
         connection.open(socket);
@@ -152,10 +152,6 @@ public final class Mesh<T> {
         VertxInternals.readOnceInATurn(socket);
         Connection<T> connection =
                 new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver);
-        if (tls != null) {
-            X509Certificate[] chain = chainOf(socket);
-            closeOnceUnwelcome(connection, chain.length > 0 ? tls.welcomeOf(chain, true) : () -> false);
-        }
         connection.open(socket);
     }
 
@@ -166,15 +162,6 @@ public final class Mesh<T> {
                     .toArray(X509Certificate[]::new);
         } catch (SSLPeerUnverifiedException anonymous) {
             return new X509Certificate[0];
-        }
-    }
-
-    /** At once too, since a resumed session is not verified again. */
-    private void closeOnceUnwelcome(Connection<T> connection, BooleanSupplier welcome) {
-        if (!welcome.getAsBoolean()) {
-            connection.close(UNWELCOME);
-        } else if (!connection.closed()) {
-            after(CHECK_CERTIFICATES_MS, () -> closeOnceUnwelcome(connection, welcome));
         }
     }
 
@@ -191,37 +178,29 @@ public final class Mesh<T> {
         private final Line line;
         private final Connection<T> connection;
         private final Dialler by;
-        private final X509Certificate server;
-        private final BooleanSupplier welcome;
+        private final BooleanSupplier trusted;
         private long retryAtMs = Long.MIN_VALUE;
 
         /** It then stays for whoever holds it, such as a running job, until it is idle or no longer trusted. */
         private boolean isReplaced;
 
-        Keeper(
-                Tls files,
-                Line line,
-                Connection<T> connection,
-                Dialler by,
-                X509Certificate server,
-                BooleanSupplier welcome) {
+        Keeper(Tls files, Line line, Connection<T> connection, Dialler by, BooleanSupplier trusted) {
             this.files = files;
             this.line = line;
             this.connection = connection;
             this.by = by;
-            this.server = server;
-            this.welcome = welcome;
+            this.trusted = trusted;
         }
 
         void check() {
-            if (files.isRevoked(server) || (isReplaced && !welcome.getAsBoolean())) {
-                connection.close(UNWELCOME);
+            if (isReplaced && !trusted.getAsBoolean()) {
+                connection.close(UNTRUSTED);
             }
             if (connection.closed()) {
                 return;
             }
             boolean isRenewed = !by.showsCertificateOf(files) && Monotonic.millis() >= retryAtMs;
-            if (!isReplaced && (isRenewed || !welcome.getAsBoolean())) {
+            if (!isReplaced && (isRenewed || !trusted.getAsBoolean())) {
                 await(dial(line, Vertx.currentContext()));
             } else {
                 after(CHECK_CERTIFICATES_MS, this::check);
@@ -238,11 +217,11 @@ public final class Mesh<T> {
                 after(DRAIN_MS, this::check);
             } else if (!successor.closed()) {
                 after(CHECK_SUCCESSOR_MS, () -> await(successor));
-            } else if (welcome.getAsBoolean()) {
+            } else if (trusted.getAsBoolean()) {
                 retryAtMs = Monotonic.millis() + RETRY_SUCCESSOR_MS;
                 check();
             } else {
-                connection.close(UNWELCOME);
+                connection.close(UNTRUSTED);
             }
         }
     }

@@ -3,7 +3,6 @@ package dev.tollgate.transport;
 import dev.tollgate.model.InvalidInputException;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.TCPSSLOptions;
 import io.vertx.core.net.TrustOptions;
 import io.vertx.core.net.impl.KeyStoreHelper;
@@ -24,11 +23,12 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** A node's certificate and the authorities that it trusts. New connections follow the files. */
+/** A node's certificate and the authorities that it trusts. Connections follow the files, open ones too. */
 public final class Tls implements AutoCloseable {
     /** One version of the files. */
     record Material(PrivateKey key, X509Certificate[] chain, Authorities authorities, Revocations revoked) {}
@@ -38,6 +38,7 @@ public final class Tls implements AutoCloseable {
     private final Watched<Material> material;
     private final X509ExtendedKeyManager keyManager;
     private final CurrentTrust trustManager;
+    private final OpenConnections connections = new OpenConnections(this);
 
     public Tls(NodeConfig.Security security) throws IOException {
         Path authority = Path.of(security.authority());
@@ -49,42 +50,75 @@ public final class Tls implements AutoCloseable {
         material = watched;
         keyManager = new CurrentKey(watched::get, Integer.MAX_VALUE, Monotonic::millis);
         trustManager = new CurrentTrust(watched::get);
+        watched.follow(changed -> connections.closeUnwelcome());
     }
 
     /** From now on, only these may call with a certificate. Until the first call, any certificate of the authorities may. */
     public void expectCallers(Collection<NodeConfig.Peer> peers) {
-        trustManager.expect(caller -> NodeCertificates.checkIsOneOf(caller, peers));
+        expect(caller -> NodeCertificates.checkIsOneOf(caller, peers));
+    }
+
+    /** The same, and also those whose certificates bear one of these names, at any host. */
+    public void expectCallers(Collection<NodeConfig.Peer> peers, Pattern names) {
+        expect(caller -> {
+            if (!names.matcher(NodeCertificates.name(caller)).matches()) {
+                NodeCertificates.checkIsOneOf(caller, peers);
+            }
+        });
     }
 
     /** The same, for a port that dials each caller back: that checks the host of a certificate with no node's name. */
     public void expectCallersByName(Collection<NodeConfig.Peer> peers) {
-        trustManager.expect(caller -> {
+        expect(caller -> {
             if (NodeCertificates.bearsANodesName(caller)) {
                 NodeCertificates.checkIsOneOf(caller, peers);
             }
         });
     }
 
-    /**
-     * Tells, each time it is asked, whether the other end of an open connection would still be accepted. Its chain is
-     * verified once for each version of the files.
-     */
-    BooleanSupplier welcomeOf(X509Certificate[] chain, boolean caller) {
+    private void expect(CurrentTrust.Callers callers) {
+        trustManager.expect(callers);
+        connections.closeUnwelcome();
+    }
+
+    /** For connections that {@link #secure} does not make. */
+    public OpenConnections connections() {
+        return connections;
+    }
+
+    /** Throws if an open connection must end. */
+    void check(OpenConnections.Ends ends) throws CertificateException {
+        Material now = material.get();
+        // Clients read no list of revocations, so the node ends their connections as soon as it can offer them better.
+        if (!ends.ours().equals(now.chain()[0])) {
+            now.revoked().check(ends.ours());
+        }
+        if (ends.theirs().isEmpty()) {
+            return;
+        }
+        X509Certificate[] chain = ends.theirs().toArray(X509Certificate[]::new);
+        if (ends.kind() == OpenConnections.Kind.ACCEPTED) {
+            trustManager.checkWelcome(chain[0]);
+        } else {
+            now.revoked().check(chain[0]);
+        }
+        if (ends.kind() != OpenConnections.Kind.REPLACEABLE) {
+            checkChain(now.authorities(), chain);
+        }
+    }
+
+    /** Tells, each time it is asked, whether a trusted authority vouches for the chain. It verifies once for each version of the files. */
+    BooleanSupplier trustIn(X509Certificate[] chain) {
         AtomicReference<Authorities> asked = new AtomicReference<>();
         return () -> {
-            Material now = material.get();
+            Authorities now = material.get().authorities();
             try {
-                if (caller) {
-                    trustManager.checkWelcome(chain[0]);
-                } else {
-                    now.revoked().check(chain[0]);
-                }
-                if (!now.authorities().equals(asked.get())) {
-                    checkChain(now.authorities(), chain);
-                    asked.set(now.authorities());
+                if (!now.equals(asked.get())) {
+                    checkChain(now, chain);
+                    asked.set(now);
                 }
                 return true;
-            } catch (CertificateException unwelcome) {
+            } catch (CertificateException untrusted) {
                 return false;
             }
         };
@@ -93,15 +127,6 @@ public final class Tls implements AutoCloseable {
     /** The version of the files that is in force. */
     Material material() {
         return material.get();
-    }
-
-    boolean isRevoked(X509Certificate certificate) {
-        try {
-            material.get().revoked().check(certificate);
-            return false;
-        } catch (CertificateException revoked) {
-            return true;
-        }
     }
 
     /** Every node's certificate is also a client's, so this serves for both ends. */
@@ -143,14 +168,15 @@ public final class Tls implements AutoCloseable {
 
     /** Turns TLS on in a server's or a client's options. */
     public void secure(TCPSSLOptions options) {
+        secure(options, OpenConnections.Kind.DIALLED);
+    }
+
+    void secure(TCPSSLOptions options, OpenConnections.Kind ifDialled) {
         options.setSsl(true)
+                .setSslEngineOptions(new ListingEngineOptions(connections, ifDialled))
                 .setEnabledSecureTransportProtocols(Set.of("TLSv1.3", "TLSv1.2"))
                 .setKeyCertOptions(KeyCertOptions.wrap(keyManager))
                 .setTrustOptions(TrustOptions.wrap(trustManager));
-        // The JDK's own handshakes cost so much that a burst of them fills a core.
-        if (OpenSSLEngineOptions.isAvailable()) {
-            options.setSslEngineOptions(new OpenSSLEngineOptions());
-        }
     }
 
     /** The same, for a server that anyone may dial: past a rate, handshakes are refused before anything is signed. */

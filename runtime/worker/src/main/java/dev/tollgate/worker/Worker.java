@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,9 @@ public final class Worker implements AutoCloseable {
         Tls tls = config.security() == null ? null : new Tls(config.security());
         if (tls != null) {
             stopSteps.push(tls::close);
+            // A worker's file lists only the peers that it dials, so those that give it orders are known by name.
+            Pattern commanders = Pattern.compile("driver|" + Pattern.quote(config.site()) + "-agent-[0-9]+");
+            file.follow(changed -> tls.expectCallers(changed.peers(), commanders));
         }
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);

@@ -85,9 +85,6 @@ final class Engine implements Closeable {
         Checkpoints checkpoints = new Checkpoints(data);
         RaftProperties properties = RatisSettings.of(data, setting.listen, tuning);
         Parameters parameters = new Parameters();
-        if (tls != null) {
-            RatisSettings.secure(parameters, tls);
-        }
         machine = new LedgerMachine(data, setting.founding, tuning, checkpoints, log, listener);
         participant = new Participant(log, members, data, seal, checked, machine::terms, tuning, listener);
         Function<String, ManagedChannel> dial = name -> RatisSettings.dial(addresses.target(name), tls);
@@ -97,7 +94,7 @@ final class Engine implements Closeable {
         keeper = new CheckpointKeeper(refill, scrub, machine, log, listener::failed);
         logKeeper = new LogKeeper(scrub, machine, log);
         standIn = new StandIn(participant, keeper, dial);
-        RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper), properties, parameters);
+        RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper, tls), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (services, types) -> services.channelFactory(RaftListener::newChannel)

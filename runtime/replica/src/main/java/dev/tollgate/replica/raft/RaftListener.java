@@ -37,7 +37,7 @@ final class RaftListener extends ChannelInboundHandlerAdapter {
     }
 
     /** A plain close would pass through gRPC, which lets the open calls go on. */
-    private static void closeAtOnce(Channel connection) {
+    static void closeAtOnce(Channel connection) {
         connection.unsafe().close(connection.voidPromise());
     }
 }

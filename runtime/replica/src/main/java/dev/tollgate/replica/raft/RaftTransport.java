@@ -1,9 +1,10 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.transport.Tls;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -12,12 +13,17 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.jspecify.annotations.Nullable;
 
 /** Ratis's gRPC transport, with the {@link InboundFilter}, {@link OutboundFilter} and {@link Appender} fitted. */
 public final class RaftTransport implements RpcType {
     private static final String PARTS = "tollgate.transport";
 
-    record Parts(ReplicaAddresses addresses, Participant participant, CheckpointKeeper keeper) {}
+    record Parts(
+            ReplicaAddresses addresses,
+            Participant participant,
+            CheckpointKeeper keeper,
+            @Nullable Tls tls) {}
 
     static void install(Parts parts, RaftProperties properties, Parameters parameters) {
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport());
@@ -42,8 +48,14 @@ public final class RaftTransport implements RpcType {
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer server) {
                 RaftServer gated = InboundFilter.around(server, parts.participant, parts.keeper);
-                GrpcServicesImpl grpc = (GrpcServicesImpl) new GrpcFactory(parameters).newRaftServerRpc(gated);
-                return new OutboundFilter(grpc, parts.addresses, parts.participant);
+                GrpcServicesImpl.Builder grpc = GrpcServicesImpl.newBuilder()
+                        .setServer(gated)
+                        .setCustomizer(GrpcConfigKeys.Server.servicesCustomizer(parameters));
+                if (parts.tls != null) {
+                    grpc.setServerSslContextForServer(RaftTls.forServer(parts.tls))
+                            .setServerSslContextForClient(RaftTls.forClient(parts.tls));
+                }
+                return new OutboundFilter(grpc.build(), parts.addresses, parts.participant);
             }
 
             @Override

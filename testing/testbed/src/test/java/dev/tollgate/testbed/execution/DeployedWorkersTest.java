@@ -14,6 +14,10 @@ import dev.tollgate.worker.Worker;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,26 +46,30 @@ class DeployedWorkersTest {
 
     @Test
     @Timeout(120)
-    void theyServeOnlyThoseWhoShowACertificateOfTheCluster(@TempDir Path kit) throws Exception {
-        Hosts hosts = new Hosts(
-                Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")),
-                Map.of(),
-                null);
-        List<Seat> seats = Kit.write(
-                        kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null, null))
-                .toStart()
-                .stream()
-                .filter(seat -> seat.member().carriesData())
-                .toList();
+    void theyServeOnlyTheirPeersTheirAgentsAndTheDriver(@TempDir Path kit) throws Exception {
+        List<Seat> seats = seatWorkers(kit);
         for (Seat seat : seats) {
             workers.add(Worker.start(kit.resolve("hosts/" + seat.host() + "/" + seat.name() + ".json")));
         }
         NodeConfig agent = ConfigFile.read(kit.resolve("hosts/127.0.2.3/c-agent-1.json"));
         try (Tls tls = new Tls(Objects.requireNonNull(agent.security()))) {
             Chain.callRoll(agent, tls);
-            for (int offset = 1; offset <= 2; offset++) {
-                assertThat(letsIn(seats.get(0), offset, tls, tls.keyManager())).isTrue();
-                assertThat(letsIn(seats.get(0), offset, tls)).isFalse();
+        }
+        Seat worker = seats.get(0);
+        for (int offset = 1; offset <= 2; offset++) {
+            try (Tls ownAgent = tlsOf(kit, "127.0.2.1/a-agent-1");
+                    Tls neighbour = tlsOf(kit, "127.0.2.2/b-worker-1");
+                    Tls otherAgent = tlsOf(kit, "127.0.2.3/c-agent-1");
+                    Tls farWorker = tlsOf(kit, "127.0.2.3/c-worker-1")) {
+                assertThat(letsIn(worker, offset, ownAgent, true, ownAgent.keyManager()))
+                        .isTrue();
+                assertThat(letsIn(worker, offset, neighbour, true, neighbour.keyManager()))
+                        .isTrue();
+                assertThat(letsIn(worker, offset, ownAgent, false)).isFalse();
+                assertThat(letsIn(worker, offset, otherAgent, false, otherAgent.keyManager()))
+                        .isFalse();
+                assertThat(letsIn(worker, offset, farWorker, false, farWorker.keyManager()))
+                        .isFalse();
             }
         }
 
@@ -75,13 +83,51 @@ class DeployedWorkersTest {
         }
     }
 
+    @Test
+    @Timeout(120)
+    void aWorkerIsLiveBeforeAnyAgentCountsIt(@TempDir Path kit) throws Exception {
+        Seat seat = seatWorkers(kit).get(0);
+        workers.add(Worker.start(kit.resolve("hosts/" + seat.host() + "/" + seat.name() + ".json")));
+        try (Tls tls = tlsOf(kit, "127.0.2.1/a-agent-1")) {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, new TrustManager[] {tls.trustManager()}, null);
+            HttpClient http = HttpClient.newBuilder().sslContext(context).build();
+            for (String page : List.of("live", "health")) {
+                HttpRequest request = HttpRequest.newBuilder(
+                                URI.create("https://" + seat.host() + ":" + seat.port() + "/" + page))
+                        .build();
+                assertThat(http.send(request, BodyHandlers.discarding()).statusCode())
+                        .isEqualTo(page.equals("live") ? 200 : 503);
+            }
+        }
+    }
+
+    private static List<Seat> seatWorkers(Path kit) throws Exception {
+        Hosts hosts = new Hosts(
+                Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")),
+                Map.of(),
+                null);
+        return Kit.write(
+                        kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null, null))
+                .toStart()
+                .stream()
+                .filter(seat -> seat.member().carriesData())
+                .toList();
+    }
+
+    private static Tls tlsOf(Path kit, String node) throws IOException {
+        return new Tls(Objects.requireNonNull(
+                ConfigFile.read(kit.resolve("hosts/" + node + ".json")).security()));
+    }
+
     /** A worker says nothing until it is spoken to, so a connection that it keeps is silent. */
-    private static boolean letsIn(Seat seat, int portOffset, Tls trusted, KeyManager... keys) throws Exception {
+    private static boolean letsIn(Seat seat, int portOffset, Tls trusted, boolean expected, KeyManager... keys)
+            throws Exception {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(keys, new TrustManager[] {trusted.trustManager()}, null);
         try (Socket socket = context.getSocketFactory().createSocket(seat.host(), seat.port() + portOffset)) {
             socket.getOutputStream().write(0);
-            socket.setSoTimeout(keys.length == 0 ? 30_000 : 300);
+            socket.setSoTimeout(expected ? 300 : 30_000);
             return socket.getInputStream().read() >= 0;
         } catch (SocketTimeoutException kept) {
             return true;
