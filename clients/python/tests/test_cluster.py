@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -21,11 +22,11 @@ def client(nodes: Nodes) -> Client:
     return Client([node["url"] for node in nodes], patience_s=300)
 
 
-def query(cores: float = 1) -> Query:
+def query(cores: float = 1, lease_s: float = 600) -> Query:
     return {
         "id": f"py+{uuid.uuid4().hex}@fra",
         "duration_s": 60,
-        "lease_s": 600,
+        "lease_s": lease_s,
         "max_wait_s": 300,
         "compute_sites": ["fra"],
         "inputs": [{"sites": ["fra"], "gb": 1, "cores": cores}],
@@ -79,16 +80,17 @@ def test_of_two_blocks_with_one_id_only_the_first_runs(client: Client) -> None:
     assert lease_state(client, asked) == "completed"
 
 
-def test_a_submitted_query_can_be_resumed(client: Client) -> None:
-    asked = query()
-    client.submit(asked)
+def test_a_submitted_query_can_be_resumed_once_its_promise_has_run_out(client: Client) -> None:
+    asked, sent_at = query(lease_s=20), time.monotonic()
+    promised_s = client.submit(asked).remaining_s
     with client.resume(asked["id"]) as reservation:
+        assert time.monotonic() > sent_at + promised_s
         assert reservation.may_run
     assert lease_state(client, asked) == "completed"
 
 
 def test_a_resumed_query_is_replaced_only_by_its_holder(client: Client) -> None:
-    asked, grown = query(), query()
+    asked, grown = query(lease_s=20), query()
     client.submit(asked)
     with client.resume(asked["id"]) as reservation:
         assert client.submit({**query(), "replaces": asked["id"]}).reason == "not_held"
@@ -132,8 +134,9 @@ def test_a_block_hears_what_is_down(nodes: Nodes) -> None:
         assert reservation.down == []
 
         def renewed_down() -> list[str]:
-            # Its own thread renews at once when woken, so the lease can be long.
+            # Its own thread is made to renew at once, so the lease can be long.
             with reservation._changed:
+                reservation._renew_at = 0
                 reservation._changed.notify_all()
             return list(reservation.down)
 

@@ -41,8 +41,10 @@ CASES = {
     "a twin comes": (LONG_S, "start works start fails finish succeeds", "completed"),
     "a twin is stopped": (LONG_S, "fill start waits start joins stop fails free works finish succeeds", "completed"),
     "another resumes it": (SHORT_S, "start works resume works_alone finish succeeds fails", "completed"),
-    "it is stopped before it hears of a resume": (LONG_S, "start works take_over stop fails", "held"),
-    "its work ends before it hears of a resume": (LONG_S, "start works take_over finish fails", "held"),
+    "it is stopped before it hears of a resume": (LONG_S, "start works take_over stop fails may_start", "held"),
+    "its work ends before it hears of a resume": (LONG_S, "start works take_over finish fails may_start", "held"),
+    "another replaces it": (LONG_S, "start works replace room_is_kept stop fails fill", "completed"),
+    "it was only submitted, and another resumes it": (LONG_S, "submit take_over", "held"),
     "it dies while it waits, and another resumes it":
         (SHORT_S, "fill start waits resume joins kill_first free works finish succeeds", "completed"),
 }  # fmt: skip
@@ -102,7 +104,26 @@ class Life:
 
     def take_over(self) -> None:
         """The first step of a resume, without its wait."""
-        assert self.client._calls.resume(self.query["id"], "successor").record.resumed_by == "successor"
+        record = self.client._calls.resume(self.query["id"], "successor").record
+        assert record.resumed_by == "successor"
+        assert record.resume_wait_s > 0
+
+    def may_start(self) -> None:
+        record = self.client.renew(self.query["id"])
+        assert (record.resumed_by, record.resume_wait_s) == ("successor", 0)
+
+    def submit(self) -> None:
+        assert self.client.submit(self.query).may_run
+
+    def replace(self) -> None:
+        """By a query that is renewed and completed at once."""
+        other: Query = {**self.asking(1, LONG_S), "replaces": self.query["id"]}
+        assert self.client.submit(other).may_run
+        self.client.renew(other["id"])
+        self.client.complete(other["id"])
+
+    def room_is_kept(self) -> None:
+        assert not self.client.submit({**self.asking(100, LONG_S), "max_wait_s": 0}).may_run
 
     def fill(self) -> None:
         assert self.client.submit(self.filler).may_run

@@ -57,7 +57,7 @@ public sealed interface Entry {
      * @param paidMicroUsd the part of its bill that the query which it replaces has paid
      * @param shrinks true for a {@link Shrink}, whose claims follow from those of the query that it replaces
      * @param expectedS how long the leader expects it to run
-     * @param mayBePolled true for a replacement that could wait, so that a request about it does not show who has heard
+     * @param mayBePolled only for {@link LevelTwoPromises}: true for a replacement that could wait
      */
     record Admit(
             Query query,
@@ -88,7 +88,7 @@ public sealed interface Entry {
     /** Renews a lease, and makes this holder its only one. It is of feature level 2. */
     record Resume(String id, String holder) implements Entry {}
 
-    /** If it names a holder, it only reads a lease that another has resumed. */
+    /** If it names a holder and the lease has been resumed, it speaks only for that holder. */
     record Complete(
             String id, @Nullable Actual actual, @Nullable String holder) implements Entry {
         public Complete(String id, @Nullable Actual actual) {

@@ -8,13 +8,18 @@ import dev.tollgate.model.Capability;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the records that renew, resume and end leases, and notes what each batch has changed for the leader. */
+/**
+ * Applies the records that renew, resume and end leases, and notes what each batch has changed for the leader.
+ *
+ * <p>A replacement or a resume supersedes a promise whose holder may be cut off and still running. No request of anyone
+ * else shows that it has heard, so that promise ends only when its holder ends the query, or its time runs out.
+ */
 final class LeaseManager {
     private static final int MAX_EXPIRIES_PER_TICK = 5000;
     private static final Outcome UNKNOWN = new Outcome.Unknown();
@@ -25,6 +30,7 @@ final class LeaseManager {
     private final Leases leases;
     private final StandingShares shares;
     private final ReplacedLeases replaced;
+    private final LevelTwoPromises levelTwo;
 
     private List<Decided> released = new ArrayList<>();
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
@@ -37,6 +43,7 @@ final class LeaseManager {
         leases = new Leases(snapshot);
         shares = new StandingShares(snapshot, accounts);
         replaced = new ReplacedLeases(snapshot, accounts, shares, leases);
+        levelTwo = new LevelTwoPromises(history, accounts, leases, replaced);
     }
 
     void register(Handlers handlers) {
@@ -58,6 +65,10 @@ final class LeaseManager {
 
     ReplacedLeases replaced() {
         return replaced;
+    }
+
+    LevelTwoPromises levelTwo() {
+        return levelTwo;
     }
 
     /** A new leader knows no leases, so its opening batch reports them all as changed. */
@@ -84,11 +95,13 @@ final class LeaseManager {
     }
 
     /** Reserves the claims, in place of those of the lease that is replaced, if any is. */
-    void takeOver(Leases.@Nullable Held old, String successor, Claims claims) {
+    void takeOver(Leases.@Nullable Held old, Query next, Claims claims) {
         if (old != null && accounts.estate().has(Capability.KEPT_REPLACEMENTS)) {
             accounts.reserve(claims);
-            replaced.add(old.stored(), successor, claims);
-            newlyReplaced.add(new Snapshot.ReplacedLease(old.stored(), successor, 0));
+            Snapshot.ReplacedLease kept =
+                    new Snapshot.ReplacedLease(old.stored(), next.id(), 0, holderNames(old, next));
+            replaced.add(kept, claims);
+            newlyReplaced.add(kept);
             release(old, Lease.State.COMPLETED, null);
             return;
         }
@@ -96,6 +109,16 @@ final class LeaseManager {
             release(old, Lease.State.COMPLETED, null);
         }
         accounts.reserve(claims);
+    }
+
+    /** The clients give each query of a line a name of its own. */
+    private @Nullable List<String> holderNames(Leases.Held old, Query next) {
+        String name = levelTwo.isInForce() || old.resumption != null ? null : submitterOf(old);
+        return name == null ? null : List.of(name, next.labels().getOrDefault(Holder.LABEL, name));
+    }
+
+    private @Nullable String submitterOf(Leases.Held held) {
+        return requireNonNull(decided(held).query()).labels().get(Holder.LABEL);
     }
 
     Outcome read(String id) {
@@ -107,7 +130,7 @@ final class LeaseManager {
     }
 
     private Outcome renew(String id) {
-        replaced.heardOf(id, leases.clockMs());
+        levelTwo.renewedOrCompleted(id);
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
@@ -125,40 +148,63 @@ final class LeaseManager {
         }
     }
 
-    /** An earlier holder may not have heard of this query, and still run one that it replaced. */
     private Outcome resume(String id, String holder) {
         Leases.Held held = live(id);
-        long promisedMs = Stream.concat(
-                        held == null ? Stream.empty() : Stream.of(held.stored()), replaced.predecessorsOf(id).stream())
-                .filter(this::hadHolder)
-                .mapToLong(Snapshot.HeldLease::deadlineMs)
-                .reduce(leases.clockMs(), Math::max);
+        if (levelTwo.isInForce()) {
+            levelTwo.resume(id, held, holder);
+        } else if (held != null) {
+            held.resumption = resumedBy(holder, held);
+        }
         if (held == null) {
-            replaced.resumed(id, promisedMs);
             return read(id);
         }
-        leases.resume(held, holder, promisedMs);
-        replaced.resumed(id, requireNonNull(held.stored().resumption()).aloneAtMs());
         changed.add(held.stored());
         return renew(id);
     }
 
-    /** Never for a caller that names no holder. A lease that was replaced has its holder for as long as its room is kept. */
-    private boolean isResumedByAnother(String id, @Nullable String holder) {
+    /** The new holder waits for the present one, for those before it, and for whoever may still run a query that it replaced. */
+    private Snapshot.Resumption resumedBy(String holder, Leases.Held held) {
+        Snapshot.Resumption last = held.resumption;
+        if (last != null && last.holder().equals(holder)) {
+            return last;
+        }
+        String present = last != null ? last.holder() : submitterOf(held);
+        long othersUntilMs = replaced.predecessorsOf(held.id).stream()
+                .mapToLong(Snapshot.HeldLease::deadlineMs)
+                .reduce(last == null ? 0 : last.aloneAtMs(), Math::max);
+        // Under one name, an ending could be either holder's.
+        boolean canBeToldApart = present != null && !present.equals(holder);
+        return new Snapshot.Resumption(
+                holder,
+                Math.max(othersUntilMs, held.stored().deadlineMs()),
+                canBeToldApart ? new Snapshot.PreviousHolder(requireNonNull(present), othersUntilMs) : null);
+    }
+
+    /**
+     * Whether an ending under this name may free the room. It may not while another holder could be running on it. One
+     * with no name speaks for every holder. A lease that was replaced has its holder for as long as its room is kept.
+     */
+    private boolean speaksForAll(String id, @Nullable String holder) {
         if (holder == null) {
-            return false;
+            return true;
         }
         Leases.Held held = leases.find(id);
         Snapshot.HeldLease lease = held == null ? replaced.find(id) : held.stored();
         Snapshot.Resumption last = lease == null ? null : lease.resumption();
-        return last != null && !last.holder().equals(holder);
+        if (last == null) {
+            return !replaced.isAnothers(id, holder);
+        }
+        return last.holder().equals(holder) && (last.aloneAtMs() <= leases.clockMs() || levelTwo.isInForce());
     }
 
-    /** Whether it was resumed, or its submitter said that it would run the query itself. */
-    private boolean hadHolder(Snapshot.HeldLease lease) {
-        return lease.resumption() != null
-                || Holder.isNamed(
-                        requireNonNull(requireNonNull(history.find(lease.id())).query()));
+    /** Ends the promise that a resume superseded, if it is this holder's. The lease goes on. */
+    private Outcome stopped(String id, String holder) {
+        Leases.Held held = live(id);
+        if (held != null && held.resumption != null && held.resumption.previous() != null) {
+            held.resumption = held.resumption.afterStopOf(holder);
+            changed.add(held.stored());
+        }
+        return read(id);
     }
 
     private Outcome pin(String id, long untilMs) {
@@ -182,18 +228,18 @@ final class LeaseManager {
     }
 
     private Outcome complete(Entry.Complete complete) {
-        if (isResumedByAnother(complete.id(), complete.holder())) {
-            return read(complete.id());
+        if (!speaksForAll(complete.id(), complete.holder())) {
+            return stopped(complete.id(), requireNonNull(complete.holder()));
         }
-        replaced.heardOf(complete.id(), leases.clockMs());
+        levelTwo.renewedOrCompleted(complete.id());
         return end(complete.id(), Lease.State.COMPLETED, complete.actual());
     }
 
     /** Returns {@link Outcome.Unknown} if the ID has no decision. */
     Outcome cancel(Entry.Cancel cancel) {
-        return isResumedByAnother(cancel.id(), cancel.holder())
-                ? read(cancel.id())
-                : end(cancel.id(), Lease.State.CANCELLED, null);
+        return speaksForAll(cancel.id(), cancel.holder())
+                ? end(cancel.id(), Lease.State.CANCELLED, null)
+                : stopped(cancel.id(), requireNonNull(cancel.holder()));
     }
 
     private Outcome tick(long elapsedMs) {

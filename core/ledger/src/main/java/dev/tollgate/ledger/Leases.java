@@ -18,7 +18,7 @@ final class Leases {
         private long deadlineMs;
         long pinnedMs;
         boolean onShare;
-        private Snapshot.@Nullable Resumption resumption;
+        Snapshot.@Nullable Resumption resumption;
 
         @Nullable
         Claims someShares;
@@ -92,17 +92,6 @@ final class Leases {
     void renew(Held held) {
         unschedule(held);
         schedule(held, fullDeadline(held));
-    }
-
-    /**
-     * Earlier holders learn from each later answer that it promises them nothing.
-     *
-     * @param promisedMs the lease time past which none of their promises reaches
-     */
-    void resume(Held held, String holder, long promisedMs) {
-        if (held.resumption == null || !held.resumption.holder().equals(holder)) {
-            held.resumption = new Snapshot.Resumption(holder, promisedMs);
-        }
     }
 
     void pin(Held held, long untilMs) {

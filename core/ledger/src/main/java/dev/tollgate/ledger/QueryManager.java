@@ -101,10 +101,8 @@ final class QueryManager {
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
-        leaseManager.takeOver(old, query.id(), claims);
-        if (old != null && Boolean.TRUE.equals(admit.mayBePolled())) {
-            replaced.keepUntilGivenUp(query.id());
-        }
+        leaseManager.takeOver(old, query, claims);
+        leaseManager.levelTwo().admitted(admit);
         spending.add(bill, events.timeMs());
         return leaseManager.found(grant(admit, claims, old, tenant), true);
     }

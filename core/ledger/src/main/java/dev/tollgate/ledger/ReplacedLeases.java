@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the room of leases that were replaced, since their holders may not have heard of that. It is kept until a request
- * shows that they have, or until the time that they were promised has run out. A holder runs only one query of a line of
+ * Keeps the room of leases that were replaced, since their holders may not have heard of that. It is kept until the
+ * holder ends the old query, or until the time that they were promised has run out. A holder runs only one query of a line of
  * replacements, so the line takes the most that any of them claims, and not their sum.
  */
 final class ReplacedLeases {
@@ -38,7 +38,7 @@ final class ReplacedLeases {
 
         Claims keptOnShare = Claims.NONE;
 
-        /** Until this lease time, a request may come from a new holder, which does not speak for the earlier ones. */
+        /** Only {@link LevelTwoPromises} uses it. */
         long resumedUntilMs;
     }
 
@@ -51,6 +51,9 @@ final class ReplacedLeases {
     private final NavigableSet<HeldLease> byDeadline =
             new TreeSet<>(Comparator.comparingLong(HeldLease::deadlineMs).thenComparing(HeldLease::id));
 
+    /** By ID, as in {@link ReplacedLease#holderNames}. */
+    private final Map<String, List<String>> holderNames = new HashMap<>();
+
     private List<String> dropped = new ArrayList<>();
 
     ReplacedLeases(Snapshot snapshot, Accounts accounts, StandingShares shares, Leases leases) {
@@ -60,7 +63,7 @@ final class ReplacedLeases {
         for (ReplacedLease stored : snapshot.replaced()) {
             Leases.Held successor = leases.find(stored.successor());
             Line line = lines.computeIfAbsent(stored.successor(), id -> new Line());
-            extend(line, stored.lease(), stored.successor(), successor == null ? Claims.NONE : successor.claims);
+            extend(line, stored, successor == null ? Claims.NONE : successor.claims);
             line.successorsShares =
                     successor == null ? Claims.NONE : successor.stored().onShares();
             line.resumedUntilMs = stored.resumedUntilMs();
@@ -75,9 +78,9 @@ final class ReplacedLeases {
     }
 
     /** Call it before the old lease is released, so that its room is never free. */
-    void add(HeldLease old, String successor, Claims successorsClaims) {
-        Line line = lines.computeIfAbsent(old.id(), id -> new Line());
-        extend(line, old, successor, successorsClaims);
+    void add(ReplacedLease old, Claims successorsClaims) {
+        Line line = lines.computeIfAbsent(old.lease().id(), id -> new Line());
+        extend(line, old, successorsClaims);
         recount(line);
     }
 
@@ -119,24 +122,17 @@ final class ReplacedLeases {
         }
     }
 
-    /** It outlasts the lease that was resumed, or that had ended before anyone could. */
-    void resumed(String id, long untilMs) {
+    /** Only for {@link LevelTwoPromises}. */
+    long resumedUntilMs(String id) {
+        Line line = lineOf(id);
+        return line == null ? 0 : line.resumedUntilMs;
+    }
+
+    /** Only for {@link LevelTwoPromises}. */
+    void raiseResumedUntil(String id, long untilMs) {
         Line line = lineOf(id);
         if (line != null) {
             line.resumedUntilMs = Math.max(line.resumedUntilMs, untilMs);
-        }
-    }
-
-    /** Those before this query then go only when their holder ends them, or their time is up. */
-    void keepUntilGivenUp(String id) {
-        predecessorsOf(id).forEach(old -> resumed(id, old.deadlineMs()));
-    }
-
-    /** The holder knows that this query was admitted, and so has left those that it replaced. */
-    void heardOf(String id, long clockMs) {
-        Line line = lineOf(id);
-        if (line != null && line.resumedUntilMs <= clockMs) {
-            predecessorsOf(id).forEach(this::drop);
         }
     }
 
@@ -149,6 +145,12 @@ final class ReplacedLeases {
                         .filter(old -> old.id().equals(id))
                         .findAny()
                         .orElse(null);
+    }
+
+    /** Whether the query's room is kept for a holder that is known to go by other names. */
+    boolean isAnothers(String id, String holder) {
+        List<String> names = holderNames.get(id);
+        return names != null && !names.contains(holder);
     }
 
     /** The holder has ended this query itself. */
@@ -193,8 +195,9 @@ final class ReplacedLeases {
         return byDeadline.stream()
                 .map(old -> requireNonNull(lines.get(old.id())))
                 .distinct()
-                .flatMap(line ->
-                        line.replaced.stream().map(old -> new ReplacedLease(old, line.successor, line.resumedUntilMs)))
+                .flatMap(line -> line.replaced.stream()
+                        .map(old ->
+                                new ReplacedLease(old, line.successor, line.resumedUntilMs, holderNames.get(old.id()))))
                 .toList();
     }
 
@@ -202,7 +205,12 @@ final class ReplacedLeases {
         return lines.isEmpty() ? null : lines.get(id);
     }
 
-    private void extend(Line line, HeldLease old, String successor, Claims successorsClaims) {
+    private void extend(Line line, ReplacedLease added, Claims successorsClaims) {
+        HeldLease old = added.lease();
+        String successor = added.successor();
+        if (added.holderNames() != null) {
+            holderNames.put(old.id(), added.holderNames());
+        }
         line.replaced.add(old);
         line.successor = successor;
         line.successorsClaims = successorsClaims;
@@ -216,7 +224,7 @@ final class ReplacedLeases {
         Line line = requireNonNull(lines.remove(old.id()));
         line.replaced.removeIf(other -> other.id().equals(old.id()));
         byDeadline.remove(old);
-
+        holderNames.remove(old.id());
         dropped.add(old.id());
         recount(line);
         if (line.replaced.isEmpty()) {

@@ -123,17 +123,38 @@ public record Snapshot(
         }
     }
 
-    /** Who has last taken a lease over, and the lease time by which no earlier holder is promised any of it. */
-    public record Resumption(String holder, long aloneAtMs) {}
+    /**
+     * Who has last taken a lease over. Earlier holders learn from each later answer that it promises them nothing.
+     *
+     * @param aloneAtMs the lease time by which no earlier holder is promised any of it
+     * @param previous null if the holder that it took over from has no name, or has said that it has stopped
+     */
+    public record Resumption(
+            String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
+        /** Only the previous holder is known by name. The promises to those before it must run out. */
+        Resumption afterStopOf(String name) {
+            return previous != null && previous.name.equals(name)
+                    ? new Resumption(holder, previous.othersUntilMs, null)
+                    : this;
+        }
+    }
+
+    /** {@code othersUntilMs} is the lease time past which no promise reaches that was superseded before this holder's. */
+    public record PreviousHolder(String name, long othersUntilMs) {}
 
     /**
      * A lease that has ended, but whose holder may not have heard of its replacement.
      *
      * @param successor the latest in its line of replacements
-     * @param resumedUntilMs until this lease time, a request about the line may come from a holder that has resumed it,
-     *     or that polls
+     * @param resumedUntilMs only {@link LevelTwoPromises} uses it
+     * @param holderNames the names under which its holder submitted it and its replacement. Null if it was resumed, bore
+     *     no name, or was replaced below level 3.
      */
-    public record ReplacedLease(HeldLease lease, String successor, long resumedUntilMs) {}
+    public record ReplacedLease(
+            HeldLease lease,
+            String successor,
+            long resumedUntilMs,
+            @Nullable List<String> holderNames) {}
 
     public ClusterConfig charter() {
         return topology.charter();

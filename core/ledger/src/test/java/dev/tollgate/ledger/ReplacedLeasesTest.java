@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** Under the rule of level 2, by which old logs replay. {@link SupersededPromisesTest} has the present one. */
 class ReplacedLeasesTest {
     /** The first query, a, holds 60 cores for 100 s. A step such as b=20 replaces the last query with one of 20 cores for 10 s. */
     @ParameterizedTest(name = "{0}")

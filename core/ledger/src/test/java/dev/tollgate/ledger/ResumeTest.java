@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** Under the rule of level 2, by which old logs replay. {@link SupersededPromisesTest} has the present one. */
 class ResumeTest {
     /** The lease lasts 100 s. A step is a number of seconds, a renewal, or the name of a holder that resumes it. */
     @ParameterizedTest(name = "{0}")

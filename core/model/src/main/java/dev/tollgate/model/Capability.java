@@ -30,6 +30,9 @@ public enum Capability {
     /** The topology records when a capacity was lowered or a guarantee raised, and what is known of each move. */
     TOPOLOGY_HISTORY(FeatureLevel.TWO),
 
+    /** A promise that a replacement or a resume supersedes ends only when its holder says so, or its time runs out. */
+    SUPERSEDED_PROMISES(FeatureLevel.THREE),
+
     /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
     DEADLINES(FeatureLevel.THREE);
 

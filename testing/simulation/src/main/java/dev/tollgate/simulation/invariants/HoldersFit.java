@@ -33,6 +33,14 @@ public final class HoldersFit implements Invariant {
     }
 
     @Override
+    public void believed(Belief belief) {
+        Holders.Holder holder = holders.runningUnder(belief.id());
+        if (holder != null) {
+            holder.held.keySet().forEach(this::check);
+        }
+    }
+
+    @Override
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Capacity changed) {
             check(changed.resource());

@@ -37,8 +37,8 @@ public final class LeasesHonoured implements Invariant {
     public void requested(LeaderProcess leader, Request request) {
         if (request instanceof Request.Complete complete) {
             endings.add(new Request.Complete(complete.id(), null));
-        } else if (request instanceof Request.Cancel) {
-            endings.add(request);
+        } else if (request instanceof Request.Cancel cancel) {
+            endings.add(new Request.Cancel(cancel.id()));
         }
     }
 

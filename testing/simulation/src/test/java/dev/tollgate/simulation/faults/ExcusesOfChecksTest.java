@@ -8,6 +8,7 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.TermRequest;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Tampering;
@@ -26,16 +27,30 @@ class ExcusesOfChecksTest {
             new TenantLimit("default", null, null, null, 60.0, null, null, null, null, Map.of());
 
     @Test
-    void roomThatIsKeptForAReplacementWhichCouldNotWait() {
+    void roomThatIsKeptAtLevelTwoForAReplacementWhichCouldNotWait() {
         renewAReplacement(Tampering.NONE);
         assertCaught(ReleasedOnce.class, () -> renewAReplacement(sayingItMayBePolled(true)));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void roomThatAPollFrees(boolean byDefault) {
+    void roomThatAPollFreesAtLevelTwo(boolean byDefault) {
         pollAReplacement(byDefault, Tampering.NONE);
         assertCaught(HoldersFit.class, () -> pollAReplacement(byDefault, sayingItMayBePolled(false)));
+    }
+
+    @Test
+    void roomThatARenewalOfAReplacementFreesAtLevelThree() {
+        Regions regions = new Regions(HoldersFit.class);
+        Query old = regions.pinned(NA, "na1", 320).withLeaseS(600);
+        regions.stage.submit(old);
+        regions.stage.runFor(1);
+        String next = regions.admit(regions.pinned(NA, "na2", 320).withReplaces(old.id()));
+        regions.stage.world.setTampering(PlantedBugs.inEntries(
+                entry -> entry instanceof Entry.Renew ? new Entry.Complete(old.id(), null) : entry));
+        regions.renew(next);
+        regions.stage.submit(regions.pinned(NA, "na1", 320));
+        assertCaught(HoldersFit.class, () -> regions.stage.runFor(1));
     }
 
     @Test
@@ -50,7 +65,7 @@ class ExcusesOfChecksTest {
     }
 
     private static void renewAReplacement(Tampering bug) {
-        Regions regions = new Regions();
+        Regions regions = Regions.atLevel(FeatureLevel.TWO);
         regions.stage.world.setTampering(bug);
         String old = regions.admit(regions.pinned(NA, "na1", 40).withLeaseS(600));
         regions.renew(regions.admit(regions.pinned(NA, "na2", 40).withReplaces(old)));
@@ -58,7 +73,8 @@ class ExcusesOfChecksTest {
 
     /** No answer about the replacement reaches its holder. */
     private static void pollAReplacement(boolean byDefault, Tampering bug) {
-        Regions regions = byDefault ? new Regions(WAITS_BY_DEFAULT) : new Regions();
+        Regions regions =
+                byDefault ? Regions.atLevel(FeatureLevel.TWO, WAITS_BY_DEFAULT) : Regions.atLevel(FeatureLevel.TWO);
         regions.stage.world.setTampering(bug);
         Query old = regions.pinned(NA, "na1", 320).withLeaseS(600);
         regions.stage.submit(old);

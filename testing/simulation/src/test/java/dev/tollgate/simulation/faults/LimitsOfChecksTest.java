@@ -42,8 +42,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Faults that are planted by hand, just either side of a check's limit where it has one. */
 class LimitsOfChecksTest {
-    private static final Tampering DEAF_TO_RENEWALS =
-            PlantedBugs.inEntries(entry -> entry instanceof Entry.Renew renew ? new Entry.Read(renew.id()) : entry);
+    private static final Tampering DEAF_TO_COMPLETIONS = PlantedBugs.inEntries(
+            entry -> entry instanceof Entry.Complete complete ? new Entry.Read(complete.id()) : entry);
 
     @Test
     void aPlanThatThrows() {
@@ -109,17 +109,16 @@ class LimitsOfChecksTest {
     }
 
     @Test
-    void aLedgerThatKeepsAReplacedQuerysRoomAfterItsHolderHasHeard() {
+    void aLedgerThatKeepsAReplacedQuerysRoomAfterItsHolderHasLeftIt() {
         Regions regions = new Regions();
         String large = regions.admit(regions.pinned(0, "na1", 40).withLeaseS(600));
-        String small =
-                regions.admit(regions.pinned(0, "na1", 10).withLeaseS(600).withReplaces(large));
-        regions.stage.world.setTampering(DEAF_TO_RENEWALS);
-        assertCaught(ReleasedOnce.class, () -> regions.renew(small));
+        regions.admit(regions.pinned(0, "na1", 10).withLeaseS(600).withReplaces(large));
+        regions.stage.world.setTampering(DEAF_TO_COMPLETIONS);
+        assertCaught(ReleasedOnce.class, () -> regions.complete(large));
     }
 
     @Test
-    void aQueryThatGrowsBackAboveALoweredQuotaAfterItsHolderHasHeard() {
+    void aQueryThatGrowsBackAboveALoweredQuotaAfterItsHolderHasLeftTheOldRoom() {
         growBack(false);
         assertCaught(NeverOverbooked.class, () -> growBack(true));
     }
@@ -163,9 +162,9 @@ class LimitsOfChecksTest {
         regions.setTenants(new TenantLimit("default", 5.0, null, null));
         String small =
                 regions.admit(regions.pinned(owner, "na1", 10).withLeaseS(600).withReplaces(large));
-        regions.stage.world.setTampering(DEAF_TO_RENEWALS);
+        regions.stage.world.setTampering(DEAF_TO_COMPLETIONS);
         if (heard) {
-            regions.renew(small);
+            regions.complete(large);
         }
         regions.admit(regions.pinned(owner, "na1", 40).withReplaces(small));
     }

@@ -48,8 +48,19 @@ final class Regions {
     }
 
     private Regions(Class<?> checker, List<Link> links, TenantLimit... tenants) {
-        stage = new Stage(new Topology(ThreeContinents.TOPOLOGY.sites(), links, List.of(tenants)), 3, 1, checker);
+        this(new Stage(new Topology(ThreeContinents.TOPOLOGY.sites(), links, List.of(tenants)), 3, 1, checker));
+    }
+
+    private Regions(Stage stage) {
+        this.stage = stage;
         stage.runFor(3);
+    }
+
+    /** As during an upgrade. */
+    static Regions atLevel(int featureLevel, TenantLimit... tenants) {
+        Topology plain = ThreeContinents.TOPOLOGY;
+        return new Regions(new Stage(
+                new Topology(plain.sites(), plain.links(), List.of(tenants)), 3, 1, Invariant.class, featureLevel));
     }
 
     static TenantLimit withDailyBudget(String tenant, double usd) {

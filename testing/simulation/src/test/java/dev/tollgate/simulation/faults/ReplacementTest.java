@@ -33,8 +33,8 @@ class ReplacementTest {
         assertThat(submit(pinned("new@na0", to, after).withReplaces("old@na0")).mayRun())
                 .isTrue();
         assertThat(read("old@na0").lease().state()).isEqualTo(Lease.State.COMPLETED);
-        assertThat(stage.reserved(from)).as("until the holder has heard").isGreaterThanOrEqualTo(before * 1000L);
-        ask(new Request.Renew("new@na0"));
+        assertThat(stage.reserved(from)).as("until the holder has left it").isGreaterThanOrEqualTo(before * 1000L);
+        ask(new Request.Complete("old@na0", null));
         assertThat(stage.reserved(to)).isEqualTo(after * 1000L);
         assertThat(stage.reserved(from)).isEqualTo(from.equals(to) ? after * 1000L : 0);
         stage.checkRecovery();

@@ -65,9 +65,10 @@ class ResizeTest {
         }
 
         for (int cores : List.of(250, 200)) {
+            String old = held;
             held = regions.admit(
-                    regions.pinned(home, "na1", cores).withLeaseS(600).withReplaces(held));
-            regions.renew(held);
+                    regions.pinned(home, "na1", cores).withLeaseS(600).withReplaces(old));
+            regions.complete(old);
         }
 
         assertThat(regions.fits(regions.pinned(home, "na1", 201).withLeaseS(600).withReplaces(held)))

@@ -6,6 +6,7 @@ import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.Topology;
@@ -42,8 +43,13 @@ final class Stage {
 
     /** Only the checks of that class run. */
     Stage(Topology topology, int cells, long seed, Class<?> checker) {
+        this(topology, cells, seed, checker, FeatureLevel.LATEST);
+    }
+
+    Stage(Topology topology, int cells, long seed, Class<?> checker, int featureLevel) {
         dice = new FaultDice(seed);
-        ClusterConfig config = ClusterConfig.found(topology, CellLayout.of(topology, cells, 3));
+        ClusterConfig config =
+                ClusterConfig.found(topology, CellLayout.of(topology, cells, 3)).foundedAt(featureLevel);
         estate = new Estate(config);
         world = new World(estate, Policies.named(Policies.DEFAULT));
         scheduler = world.scheduler();

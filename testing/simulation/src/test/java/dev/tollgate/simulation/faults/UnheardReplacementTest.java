@@ -11,7 +11,6 @@ import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
-import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,8 +43,7 @@ class UnheardReplacementTest {
 
     /** Its caller has a 202, since it gave the submit no time, and the answer to its renewal is lost. */
     @Test
-    @KnownBug("NEW215")
-    void alsoIfAReplacementThatMayNotWaitIsPolledWithARenewal() {
+    void theOldRoomIsKeptWhenAReplacementThatMayNotWaitIsPolledWithARenewal() {
         String old = regions.admit(regions.pinned(NA, "na2", 320).withLeaseS(600));
         Query next = regions.pinned(NA, "eu1", 320).withReplaces(old);
         Answer.Pending pending = (Answer.Pending) regions.ask(NA, new Request.Submit(next, 0));
@@ -54,6 +52,15 @@ class UnheardReplacementTest {
         assertThat(regions.fits(regions.pinned(NA, "na2", 320)))
                 .as("the old room is given away")
                 .isFalse();
+    }
+
+    @Test
+    void aResumeOfAWaiterThatIsRejectedMeanwhileGetsTheRejection() {
+        regions.admit(regions.pinned(NA, "na3", 320));
+        Query waiter = regions.pinned(NA, "na3", 320).withMaxWaitS(2);
+        regions.ask(waiter.id(), new Request.Submit(waiter, 100));
+        assertThat(regions.ask(waiter.id(), new Request.Resume(waiter.id(), "successor", 5000)))
+                .isInstanceOf(Answer.Conflict.class);
     }
 
     @Test
@@ -91,7 +98,7 @@ class UnheardReplacementTest {
 
     @Test
     void aReplacementThatWaitedWhileItsQueryWasResumedIsRefused() {
-        String old = regions.admit(regions.pinned(NA, "na2", 1).withLeaseS(600));
+        String old = regions.admit(Holder.named(regions.pinned(NA, "na2", 1).withLeaseS(600), "first"));
         String blocker = regions.admit(regions.pinned(NA, "na3", 320));
         Query next = regions.pinned(NA, "na3", 320).withReplaces(old).withMaxWaitS(60);
         assertThat(regions.ask(next.id(), new Request.Submit(next, 1000))).isInstanceOf(Answer.Pending.class);
@@ -101,6 +108,7 @@ class UnheardReplacementTest {
 
         assertThat(regions.reasonFor(next)).isEqualTo(Reasons.NOT_HELD);
         assertThat(regions.renew(old).mayRun()).isTrue();
+        regions.ask(old, new Request.Cancel(old, "first"));
         regions.admit(Holder.named(regions.pinned(NA, "na3", 320).withReplaces(old), "successor"));
     }
 }

@@ -1,0 +1,103 @@
+package dev.tollgate.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Lease;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The query q holds 60 cores for 100 s. A step is a number of seconds, or a verb, an ID and optionally a holder's name. The
+ * verb {@code less} replaces the last query by one of 20 cores, also for 100 s, under that ID.
+ */
+class SupersededPromisesTest {
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        renewing the replacement frees nothing        | a | less:r:a renew:r                          | 60
+        completing the replacement frees nothing      | a | less:r:a complete:r:a                     | 60
+        resuming the replacement frees nothing        |   | less:r resume:r:b renew:r cancel:r        | 60
+        the holder completes the old query            | a | less:r:a complete:q:a                     | 20
+        the holder cancels the old query              | a | less:r:a cancel:q:a                       | 20
+        the holder goes by its replacement's name     | a | less:r:a2 complete:q:a2                   | 20
+        another holder's name frees nothing           | a | less:r:a2 complete:q:b cancel:q:b         | 60
+        an ending with no name speaks for the holder  | a | less:r:a complete:q                       | 20
+        any name ends a query that bore none          |   | less:r complete:q:b                       | 20
+        the old promise has not quite run out         | a | 50 less:r:a 49 renew:r                    | 60
+        the old promise runs out                      | a | 50 less:r:a 51                            | 20
+        ending a later query leaves an earlier one    | a | less:r:a less:s:a complete:r:a complete:s | 60
+        a resumed query is its last holder's          | a | resume:q:b cancel:q:a less:r:b cancel:q:a | 60
+        the last holder ends a resumed query          | a | resume:q:b cancel:q:a less:r:b cancel:q:b | 20
+        an earlier holder's ending leaves the lease   | a | resume:q:b complete:q:a cancel:q:a        | 60
+        a new holder that still waits frees nothing   | a | resume:q:b cancel:q:b complete:q:b        | 60
+        a new holder that may start ends the lease    | a | resume:q:b 50 renew:q 51 cancel:q:b       | 0
+        a cancellation with no name ends the lease    | a | resume:q:b cancel:q                       | 0
+        """)
+    void roomIsKeptUntilItsHolderSaysSoOrItsTimeRunsOut(String name, String submitter, String steps, double cores) {
+        assertThat(after(FeatureLevel.THREE, submitter, steps).reservedCores(TwoCells.FRA))
+                .isEqualTo(cores);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        a named submitter is waited for               | a | 30 resume:q:b                              | q | 70.25
+        a plain submitter is waited for               |   | 30 resume:q:b                              | q | 70.25
+        a renewal before the resume counts            |   | 30 renew:q resume:q:b                      | q | 100.25
+        a renewal or repeat after it does not         |   | 30 resume:q:b 20 renew:q resume:q:b        | q | 50.25
+        the earlier holder's completion ends the wait | a | resume:q:b complete:q:a                    | q | 0
+        the earlier holder's cancellation ends it     | a | resume:q:b cancel:q:a                      | q | 0
+        a third party's ending does not end it        | a | resume:q:b cancel:q:c                      | q | 100.25
+        no name speaks for a plain submitter          |   | resume:q:b cancel:q:c                      | q | 100.25
+        a name that both holders bear ends nothing    | b | resume:q:b cancel:q:b                      | q | 100.25
+        the second holder cannot speak for the first  | a | 30 resume:q:c resume:q:b cancel:q:c        | q | 70.25
+        the first holder cannot speak for the second  | a | 30 resume:q:c resume:q:b cancel:q:a        | q | 100.25
+        both earlier holders have stopped             | a | resume:q:c cancel:q:a resume:q:b cancel:q:c | q | 0
+        a replaced query may still be running         | a | 30 less:r:a resume:r:b cancel:r:a          | r | 70.25
+        a replaced query has been given up            | a | less:r:a cancel:q:a resume:r:b cancel:r:a  | r | 0
+        """)
+    void aResumeWaitsUntilEachEarlierHolderSaysSoOrItsTimeRunsOut(
+            String name, String submitter, String steps, String id, double waitS) {
+        Outcome.Found found =
+                (Outcome.Found) after(FeatureLevel.THREE, submitter, steps).apply(new Entry.Read(id));
+        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", waitS));
+    }
+
+    @Test
+    void aLedgerBelowLevelThreeStoresNothingThatTheLastReleaseLacks() {
+        Snapshot stored =
+                after(FeatureLevel.TWO, "a", "less:r:a resume:r:b").ledger.snapshot();
+        assertThat(stored.replaced()).singleElement().matches(old -> old.holderNames() == null);
+        assertThat(stored.leases())
+                .singleElement()
+                .matches(held -> held.resumption().previous() == null);
+    }
+
+    private static TwoCells after(int featureLevel, String submitter, String steps) {
+        TwoCells cells = new TwoCells(featureLevel);
+        admit(cells, submitter, TwoCells.admit("q", "fra", 60, 100, null, 0));
+        String last = "q";
+        for (String step : steps.split(" ", -1)) {
+            String[] words = step.split(":", -1);
+            String holder = words.length > 2 ? words[2] : null;
+            switch (words[0]) {
+                case "renew" -> cells.apply(new Entry.Renew(words[1]));
+                case "resume" -> cells.apply(new Entry.Resume(words[1], holder));
+                case "cancel" -> cells.apply(new Entry.Cancel(words[1], holder));
+                case "complete" -> cells.apply(new Entry.Complete(words[1], null, holder));
+                case "less" -> {
+                    admit(cells, holder, TwoCells.admit(words[1], "fra", 20, 100, last, 0));
+                    last = words[1];
+                }
+                default -> cells.pass(Integer.parseInt(step));
+            }
+        }
+        return cells;
+    }
+
+    private static void admit(TwoCells cells, String holder, Entry.Admit admit) {
+        Entry signed = holder == null ? admit : new Entry.Admit(Holder.named(admit.query(), holder), admit.decision());
+        assertThat(cells.apply(signed)).isInstanceOf(Outcome.Found.class);
+    }
+}
