@@ -44,6 +44,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Keeping tenants apart when IDs are shared](tenant-ids.md)
 - [Reading what users write](user-input.md)
 - [The Trino router](trino.md)
+- [Residency in Trino](trino-residency.md)
 - [Running Spark SQL where it was placed](spark.md)
 - [Comparing the Spark extension with plain Spark](spark-comparison.md)
 - [Cutting a Spark plan without changing its result](spark-cuts.md)

@@ -13,3 +13,5 @@ Status: fixed
 
 **Tests.** Two in `HttpCoordinatorTest`, whose ten cases failed before the fix. The tester's script holds on real servers, as do `EXECUTE IMMEDIATE`, a tag and a join.
 `FOR TIMESTAMP AS OF` was run there only with a date in the future, and was refused.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

@@ -26,3 +26,5 @@ and shown only in the router's tests:
 
 **What else was tried.** The gateway's parser was given a subquery in about 80 places. It missed only `ROLLUP`, `GROUPING SETS` and `EXPLAIN EXECUTE`, which is refused, and the gateway drops `EXECUTE ... USING`. Trino refused a subquery in `ROLLUP` and in `USING`.
 The router knows no storage locations, so a second name for a table's files is a matter for Trino's access control.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

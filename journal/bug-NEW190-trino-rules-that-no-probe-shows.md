@@ -1,17 +1,17 @@
-# NEW190. Some of Trino's filters and masks still escape the router
+# NEW190. Some of Trino's filters and masks escaped the router
 
-Status: open
+Status: fixed
 
-**Found by.** The model that fixed [NEW82](bug-NEW82-trino-row-filters-and-masks.md), by reading its own change. None has been shown to leak on real servers.
+**Found by.** The model that fixed [NEW82](bug-NEW82-trino-row-filters-and-masks.md), by reading its own change.
 
-**What is not seen.** A filter or mask that reads a table with `allowed_sites`, if:
+**How it showed.** The router's probes missed a filter or mask that reads a table with `allowed_sites`, if:
 
-1. It depends on how the analyst signed in, such as on groups from a token. The probe impersonates her, and the router never has her credentials.
-2. It is on a `system` or `information_schema` table. Those are not probed.
-3. It is a mask that reads through a connector's table function, the analyst is denied another column, and she renames the columns with `FROM t AS x(a, b)`. Real Trino allows that statement. The probe selects only the columns that the statement names, so it misses the mask's text. A mask's plain tables are seen all the same.
+1. It depends on how the analyst signed in, such as on groups from a token. The probe impersonated her, and the router never has her credentials.
+2. It is on a `system` or `information_schema` table, which were not probed. On the real gateway and Trino, a filter on `system.runtime.nodes` read a table of iad's at fra.
+3. It is a mask that reads through a connector's table function, the analyst is denied another column, and she renames the columns with `FROM t AS x(a, b)`.
 
-**Why it is open.** The first cannot be fixed in the router. No fix was tried for the others. The second would put probes on each metadata call of a JDBC client, and `SHOW` names no such table. The third would take a probe for each column.
+**Cause.** The router inferred what Trino would read.
 
-**Until then.** At each cluster, deny everyone the tables that may not be read there, as [the manual](../docs/trino.md#row-filters-and-column-masks) says.
+**Fix.** [Each cluster enforces the rules](trino-residency.md), and the router sends nothing to one that does not. The probes of filters and masks are deleted.
 
-**Test.** `ResidencyTest.whatASystemTablesRowFilterReadsCounts`, an expected failure, shows the second.
+**Test.** `AccessChecksTest` and `RulesCheckTest`. On real servers, `TrinoResidencyTrial` has all three kinds, the first with a signed OAuth 2 token.

@@ -13,3 +13,5 @@ Found by a tester that was a model, on real processes.
 **Test.** Two rows of `ResidencyTest`, which both fail with the search as it was when the bug was found.
 
 **The first case again.** Its script holds on the real gateway and Trino: the write is refused.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

@@ -19,3 +19,5 @@ A view's catalog and path are not in its text, so a function with less than its 
 **Cost.** A Trino whose records lack `viewText` runs no views while the catalog has any `allowed_sites`.
 
 **What else was tried or weighed.** The record's `routines` and `inputs` are both empty for such a view. `EXPLAIN (TYPE IO)` names the catalog, but only for functions that become a scan.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

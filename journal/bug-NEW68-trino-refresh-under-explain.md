@@ -15,3 +15,5 @@ Status: fixed
 **The first case again.** The tester's script failed before, and holds now: the refresh is refused, and the storage is read at iad.
 
 **Cost.** One more query of the router's own, at each cluster, for a write and for a name with `$`.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

@@ -15,3 +15,5 @@ Status: fixed
 **The first case again.** The tester's script failed before, and holds now. Ordinary writes and renames, redirected or not, still ran.
 
 **Cost.** Such a write is refused, though some could run at iad: use the table's own name. The router's user must be able to select from a redirected table that is written to.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

@@ -15,3 +15,5 @@ Status: fixed
 **The first case again.** On the real gateway and Trino both are refused, and a rename within the session's own schema runs.
 
 **Left as it is.** The tester also saw two needless refusals: a view's rename to a name of three parts, and `EXPLAIN ANALYZE` of `ANALYZE` or `SHOW` on a restricted table.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

@@ -30,3 +30,5 @@ Roles were tried only against a mock, and no access control but Trino's file.
 - A user who may insert into a table but not select from it is refused.
 - A post with bad credentials causes probes under the name that it gives, and can learn whether that user may select from a table.
 - With both clusters, the gateway and Tollgate on three shared cores, the median time to post a statement went from 148 to 203 ms for one table, and from 178 to 346 ms for three. It takes 8 s or more at a cluster with no workers.
+
+**Since replaced.** These probes, their tests and their costs are gone, and the router impersonates nobody. [Each cluster now enforces the rules](trino-residency.md), and `TrinoResidencyTrial` has this bug's filter, mask and copy.

@@ -15,3 +15,5 @@ Status: fixed
 **The first case again.** On the real gateway and Trino, the rename and the call are refused, and the three statements run at iad. Open tables could still be migrated, an open schema renamed, and a broken view dropped.
 
 **Cost.** The router does not know which catalogs share a metastore. So a rule in an unrelated catalog can refuse a schema's rename, or one of those procedures. A catalog that is restricted as a whole lets the procedures write only to names within its sites. If there are any `allowed_sites`, a statement about metadata costs a probe for each table and cluster, and is refused if that fails.
+
+**Since replaced.** [Each cluster now enforces the rules](trino-residency.md), so the router no longer has this check.

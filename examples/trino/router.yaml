@@ -5,6 +5,8 @@ gateway: {url: "http://localhost:8080"}
 clusters:
   - {site: fra, url: "http://localhost:8081"}
   - {site: iad, url: "http://localhost:8082"}
+# Every catalog of Trino's. Those that reach the same tables share a list, as in [[hive, iceberg], [postgresql]].
+residency: {metastores: [[tpch]]}
 # Above the coordinators' query.max-run-time and twice start_timeout_s together, so that no query outlives its lease.
 lease_s: 15300
 # Above the coordinators' query.client.timeout.

@@ -2,7 +2,6 @@ package dev.tollgate.trino;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What the router needs of a Trino cluster. */
@@ -11,16 +10,6 @@ interface Coordinator {
     record Listed(String queryId, String user, String traceToken, String state, Duration age, String sql) {
         boolean ended() {
             return state.equals("FINISHED") || state.equals("FAILED");
-        }
-    }
-
-    /** The tables and views that a view reads at any depth, and the texts of it and of those views. */
-    record Behind(Set<String> tables, Set<String> viewTexts) {
-        static final Behind NOTHING = new Behind(Set.of(), Set.of());
-
-        /** Whether the name is no view's, but stands for a table of another catalog. */
-        boolean isRedirect() {
-            return !tables.isEmpty() && viewTexts.isEmpty();
         }
     }
 
@@ -45,17 +34,11 @@ interface Coordinator {
     /** Whether the router may view and kill that user's queries. Trino silently leaves any others out of its list. */
     CompletableFuture<Boolean> shows(String user);
 
-    /** Nothing is behind a table, or a name that the cluster lacks. */
-    CompletableFuture<Behind> behind(String name);
+    /** What Trino says when the router asks for its rules, as in {@link dev.tollgate.trino.plugin.Handshake}. */
+    CompletableFuture<String> rulesInForce();
 
-    /** As {@link #behind}, but nothing is behind a view either, so it may be broken. */
-    CompletableFuture<Behind> redirect(String name);
-
-    /**
-     * All that Trino reads when that statement's user, in its roles, selects from the name. That includes what row filters
-     * and column masks read, and their texts count as views'. Fails if the cluster does not tell.
-     */
-    CompletableFuture<Behind> readFor(Statement statement, String name);
+    /** Whether Tollgate's rules there deny that table or view, or any table behind it. */
+    CompletableFuture<Boolean> deniesReading(String name);
 
     /** Runs a query that needs nothing but a worker. Fails if that has not ended in a minute. */
     CompletableFuture<?> runTrivialQuery();

@@ -106,18 +106,13 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Behind> behind(String name) {
-        return standard(probes.behind(name));
+    public CompletableFuture<String> rulesInForce() {
+        return standard(probes.rulesInForce());
     }
 
     @Override
-    public CompletableFuture<Behind> redirect(String name) {
-        return standard(probes.redirect(name));
-    }
-
-    @Override
-    public CompletableFuture<Behind> readFor(Statement statement, String name) {
-        return standard(probes.readFor(statement, name));
+    public CompletableFuture<Boolean> deniesReading(String name) {
+        return standard(probes.deniesReading(name));
     }
 
     @Override

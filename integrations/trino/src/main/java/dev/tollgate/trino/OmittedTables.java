@@ -13,13 +13,11 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tables that the gateway leaves out of its list: the target of UPDATE and of ALTER TABLE EXECUTE, what a grant
- * or CREATE TABLE LIKE names, and a table that shares its name with a WITH query. It also finds what is written to. The
+ * or CREATE TABLE LIKE names, and a table that shares its name with a WITH query. The
  * gateway has parsed the SQL, so a pass over its words is enough.
  */
 final class OmittedTables {
@@ -36,21 +34,6 @@ final class OmittedTables {
     private static final Set<String> MADE = Set.of("table", "view");
     private static final Set<String> BEFORE_MADE = Set.of("create", "replace", "materialized");
 
-    /** Trino's own table functions, and what else can follow {@code TABLE(} before a bracket. */
-    private static final Set<String> NO_CONNECTORS_FUNCTIONS =
-            Set.of("sequence", "exclude_columns", "select", "values", "(");
-
-    private static final Set<String> BEFORE_QUERY = Set.of("select", "with", "table", "values", "(");
-
-    /** Those of ALTER TABLE EXECUTE that read no other table. */
-    private static final Set<String> UPKEEP = Set.of(
-            "optimize",
-            "optimize_manifests",
-            "expire_snapshots",
-            "remove_orphan_files",
-            "drop_extended_stats",
-            "rollback_to_snapshot");
-
     private static final Pattern SCHEMA_AND_TABLE =
             Pattern.compile("\\( (?:schema_name = > )?'(\\w+)' , (?:table_name = > )?'(\\w+)' [,)]");
 
@@ -64,21 +47,6 @@ final class OmittedTables {
 
     /** Named in a grant, or renamed. */
     final Set<String> schemas = new HashSet<>();
-
-    /** A prefix, any of whose tables a procedure could copy to the target. */
-    @Nullable
-    String copiedFrom;
-
-    /** What gets or loses rows, or gets a definition or another's contents. A schema is given as a prefix, such as {@code hive.sales.*}. */
-    @Nullable
-    String target;
-
-    /** A Hive table whose files a procedure takes, as {@code schema.table}, or {@code *} if it could be any. Its catalog is not named. */
-    @Nullable
-    String adopted;
-
-    /** The old and the new name of a renamed schema, without their catalog. Empty for any other statement. */
-    List<String> renamedSchema = List.of();
 
     private final Statement statement;
     private final List<String> tokens;
@@ -133,37 +101,6 @@ final class OmittedTables {
     @Nullable
     String describedStatement() {
         return statement.type().matches("Describe(In|Out)put") && !at(2).equals("(") ? name(2) : null;
-    }
-
-    /** All its words, without their quotes. */
-    Set<String> words() {
-        return IntStream.range(0, tokens.size()).mapToObj(this::name).collect(Collectors.toSet());
-    }
-
-    /** Whether it is a query, or explains one. */
-    boolean isQuery() {
-        return BEFORE_QUERY.contains(at(explained()));
-    }
-
-    /** The table functions, other than Trino's own, each as the parts of its name. */
-    Set<List<String>> functions() {
-        Set<List<String>> names = new HashSet<>();
-        for (int i = 2; i < tokens.size(); i++) {
-            if (at(i - 2).equals("table")
-                    && at(i - 1).equals("(")
-                    && after(i).equals("(")
-                    && (parts(i).size() > 1 || !NO_CONNECTORS_FUNCTIONS.contains(at(i)))) {
-                names.add(parts(i));
-            }
-        }
-        return names;
-    }
-
-    /** Whether it is a CALL with arguments, which could be a statement for its catalog's own engine. */
-    boolean callsWithArguments() {
-        int start = explained();
-        return at(start).equals("call")
-                && !at(start + 2 * parts(start + 1).size() + 1).equals(")");
     }
 
     /**
@@ -247,7 +184,6 @@ final class OmittedTables {
             case "update" -> writes(start + 1);
             case "insert", "merge", "delete" -> writes(start + 2);
             case "create", "refresh" -> findMade(start + 1);
-            case "call" -> findMigrated(start + 1);
             case "alter" -> {
                 findRenamed(at(start + 1).equals("materialized") ? start + 2 : start + 1);
                 findExecuted(start + 1);
@@ -266,32 +202,14 @@ final class OmittedTables {
         }
     }
 
-    private void findMigrated(int position) {
-        List<String> procedure = parts(position);
-        if (procedure.get(procedure.size() - 1).equals("migrate")) {
-            adopted = tableInArguments(position + 2 * procedure.size() - 1);
-            target = called();
-        }
-    }
-
-    /** A procedure such as {@code add_files_from_table} names its source in strings. */
     private void findExecuted(int kind) {
         if (at(kind).equals("table") && after(kind + 1).equals("execute")) {
             writes(kind + 1);
-            List<String> table = parts(kind + 1);
-            int procedure = kind + 1 + 2 * table.size();
-            if (!UPKEEP.contains(name(procedure))) {
-                copiedFrom = inSession(table).get(0) + ".*";
-            }
-            if (name(procedure).equals("add_files_from_table")) {
-                adopted = tableInArguments(procedure + 1);
-            }
         }
     }
 
     private void writes(int position) {
-        target = qualified(parts(position));
-        certain.add(target);
+        certain.add(qualified(parts(position)));
     }
 
     /** Trino reads a new name that is not qualified as one beside the old, but a view's as one in the session's schema. */
@@ -306,11 +224,7 @@ final class OmittedTables {
         List<String> to = at(kind).equals("view") ? inSession(parts(rename + 2)) : parts(rename + 2);
         List<String> all = new ArrayList<>(from.subList(0, Math.max(0, from.size() - to.size())));
         all.addAll(to);
-        target = String.join(".", all) + (schema ? ".*" : "");
         (schema ? schemas : certain).addAll(List.of(String.join(".", from), String.join(".", all)));
-        if (schema) {
-            renamedSchema = List.of(from.get(from.size() - 1), all.get(all.size() - 1));
-        }
     }
 
     private void findGranted() {
@@ -389,7 +303,7 @@ final class OmittedTables {
         return scopes != null && scopes.stream().noneMatch(scope -> scope.from() <= position && position <= scope.to());
     }
 
-    String qualified(List<String> parts) {
+    private String qualified(List<String> parts) {
         return String.join(".", inSession(parts));
     }
 

@@ -1,97 +1,66 @@
 package dev.tollgate.trino;
 
 import dev.tollgate.model.Catalog;
-import java.util.Collection;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.trino.plugin.Rule;
+import dev.tollgate.trino.plugin.Rules;
+import dev.tollgate.trino.plugin.RulesText;
+import dev.tollgate.trino.plugin.Sites;
+import java.util.HashMap;
+import java.util.Map;
 
-/** What a catalog's {@code allowed_sites} permit. {@code anyRule} is whether any table has them. */
-record Residency(Catalog catalog, boolean anyRule) {
-    static Residency of(Catalog catalog) {
-        return new Residency(catalog, catalog.tables().stream().anyMatch(table -> table.allowedSites() != null));
+/**
+ * A catalog's {@code allowed_sites}, as the rules that each cluster must enforce. The router uses them only to choose a
+ * cluster that will not deny the statement.
+ *
+ * @param anyRule whether any table has {@code allowed_sites}
+ * @param everythingAt the sites that every table allows
+ */
+record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, Sites everythingAt) {
+    /** Throws an {@link InvalidInputException} if it is not known which catalogs reach a restricted table. */
+    static Residency of(Catalog catalog, ResidencyConfig config) {
+        Map<String, Rule> entries = new HashMap<>();
+        Sites everythingAt = Sites.ALL;
+        for (Catalog.Table shard : catalog.tables()) {
+            Sites allowed = Sites.of(shard.allowedSites());
+            entries.merge(shard.name(), new Rule(allowed, allowed), Residency::ofShards);
+            everythingAt = everythingAt.intersection(allowed);
+        }
+        Rules rules = new Rules(config.metastores(), entries, config.exemptions());
+        for (Catalog.Table shard : catalog.tables()) {
+            if (shard.allowedSites() != null) {
+                requireMetastore(shard.name(), rules, config);
+            }
+        }
+        return new Residency(catalog, rules, RulesText.digest(rules), !everythingAt.equals(Sites.ALL), everythingAt);
     }
 
-    /** A cluster outside a table's {@code allowed_sites} must read neither its rows nor its statistics. */
+    /** {@code name} is a table's, or a prefix such as {@code hive.sales.*}, whose own entry then counts. */
     boolean allows(String name, String site) {
-        return catalog.entries(name).stream().allMatch(shard -> shard.allows(site));
+        String[] parts = name.split("\\.", 2);
+        return rules.ruleOf(parts[0], parts.length == 2 ? parts[1] : "*")
+                .readAt()
+                .contains(site);
     }
 
-    boolean allowsAllUnder(String prefix, String site) {
-        return under(prefix).allMatch(table -> table.allows(site));
+    /** Whether the site may read every table of that Trino catalog. */
+    boolean allowsAllOf(String trinoCatalog, String site) {
+        return rules.rulesUnder(trinoCatalog, "").stream()
+                .allMatch(rule -> rule.readAt().contains(site));
     }
 
-    /**
-     * Refuses to put rows, or a view of them, under a name that may be read where they may not. A source that ends in
-     * {@code .*} stands for all that is under it.
-     */
-    void checkWrite(String target, Collection<String> sources) {
-        List<Catalog.Table> kept = catalog.covers(target) ? under(target).toList() : List.of();
-        for (String source : sources) {
-            if (!Catalog.normal(source).equals(Catalog.normal(target))
-                    && under(source)
-                            .map(Catalog.Table::allowedSites)
-                            .filter(Objects::nonNull)
-                            .anyMatch(allowed -> !staysWithin(kept, allowed))) {
-                throw new RoutingRefusal("It would take " + source + " outside its allowed_sites, through " + target
-                        + ". Use a name whose allowed_sites are within those.");
-            }
+    private static Rule ofShards(Rule one, Rule other) {
+        return new Rule(
+                one.readAt().intersection(other.readAt()), one.keptWithin().union(other.keptWithin()));
+    }
+
+    private static void requireMetastore(String name, Rules rules, ResidencyConfig config) {
+        String trinoCatalog = name.split("\\.", 2)[0];
+        if (name.equals("*") ? config.metastores().isEmpty() : !rules.knowsCatalog(trinoCatalog)) {
+            throw new InvalidInputException(
+                    "residency.metastores",
+                    "does not say which of Trino's catalogs reach " + name + ", which has allowed_sites. List them"
+                            + " in the router's file, and install what tollgate trino-rules writes. See docs/trino.md.");
         }
-    }
-
-    /** As {@link #checkWrite}, for a target that could be any. */
-    void checkWriteAnywhere(Collection<String> sources) {
-        for (String source : sources) {
-            if (under(source).anyMatch(table -> table.allowedSites() != null)) {
-                throw new RoutingRefusal("The router cannot tell what this kind of statement writes to, and " + source
-                        + " has allowed_sites.");
-            }
-        }
-    }
-
-    /** Refuses what could copy any table under the prefix to any other, unless all have the same allowed sites. */
-    void checkMixing(String prefix) {
-        long kinds = under(prefix)
-                .map(table -> Optional.ofNullable(table.allowedSites()).map(Set::copyOf))
-                .distinct()
-                .count();
-        if (kinds > 1) {
-            throw new RoutingRefusal("The procedure could copy rows between the tables of " + prefix
-                    + ", whose allowed_sites differ. Use a statement that names its tables.");
-        }
-    }
-
-    /** Trino's catalogs that have any {@code allowed_sites}. Any of them may share a metastore with any other. */
-    List<String> catalogsWithRules() {
-        return catalog.tables().stream()
-                .filter(table -> table.allowedSites() != null)
-                .map(table -> table.name().split("\\.", 2)[0])
-                .distinct()
-                .toList();
-    }
-
-    /** Whether an entry with {@code allowed_sites} names that schema, or a table of it. */
-    boolean hasRuleWithin(String schema) {
-        String prefix = Catalog.normal(schema) + ".";
-        return catalog.tables().stream()
-                .anyMatch(table -> table.allowedSites() != null && table.name().startsWith(prefix));
-    }
-
-    private Stream<Catalog.Table> under(String name) {
-        Stream<Catalog.Table> own = catalog.entries(name).stream();
-        if (!name.endsWith("*")) {
-            return own;
-        }
-        String prefix = Catalog.normal(name.substring(0, name.length() - 1));
-        return Stream.concat(
-                own, catalog.tables().stream().filter(table -> table.name().startsWith(prefix)));
-    }
-
-    private static boolean staysWithin(List<Catalog.Table> shards, List<String> allowed) {
-        return !shards.isEmpty()
-                && shards.stream()
-                        .allMatch(shard -> shard.allowedSites() != null && allowed.containsAll(shard.allowedSites()));
     }
 }

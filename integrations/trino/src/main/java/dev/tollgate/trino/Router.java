@@ -47,8 +47,7 @@ final class Router {
 
     static final String USER = "X-Trino-User";
     static final String ORIGINAL_USER = "X-Trino-Original-User";
-    static final String ROLE = "X-Trino-Role";
-    private static final String SESSION = "X-Trino-Session";
+    static final String SESSION = "X-Trino-Session";
     private static final String PREPARED = "X-Trino-Prepared-Statement";
 
     /**
@@ -123,7 +122,7 @@ final class Router {
         this.gate = gate;
         this.watches = watches;
         this.switchedOn = switchedOn;
-        residency = Residency.of(catalog.get());
+        residency = Residency.of(catalog.get(), config.residency());
     }
 
     static String groupOf(String site) {
@@ -191,34 +190,48 @@ final class Router {
             throw new RoutingRefusal(
                     "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
-        Statement statement = Statement.of(request, config.userMapping(), headers.apply(PREPARED), headers.apply(ROLE));
+        Statement statement = Statement.of(request, config.userMapping(), headers.apply(PREPARED));
         if (statement.user().isEmpty()) {
-            return CompletableFuture.completedFuture(Route.to(sites.get(0), NEEDS_A_USER));
+            return fitness().enforcingAmong(sites).thenApply(able -> Route.to(able.get(0), NEEDS_A_USER));
         }
         Residency rules = residency();
         StatementNames names = StatementNames.of(statement, rules.catalog());
         String transaction = requireNonNullElse(headers.apply(TRANSACTION), "").strip();
-        List<String> able =
+        List<String> allowed =
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
         Post post =
                 new Post(statement, names, rules, sender, transaction, headersFor(statement.user(), headers), hungUp);
+        return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
+    }
+
+    private CompletableFuture<Route> inheritOrEnter(Post post, List<String> able) {
         for (String site : able) {
-            CompletableFuture<@Nullable String> earlier = watch(site).inherit(statement.digest());
+            CompletableFuture<@Nullable String> earlier = watch(site).inherit(post.statement.digest());
             if (earlier != null) {
-                return earlier.thenCompose(
-                        id -> id == null ? enter(post, able) : CompletableFuture.completedFuture(send(post, site, id)));
+                return earlier.thenCompose(id ->
+                        id == null ? enter(post, able) : stillEnforces(site).thenApply(yes -> send(post, site, id)));
             }
         }
         return enter(post, able);
+    }
+
+    private Fitness fitness() {
+        return new Fitness(residency(), this::watch);
+    }
+
+    /** A post may have waited long enough for the catalog to change, or the cluster to restart. */
+    private CompletableFuture<?> stillEnforces(String site) {
+        return CompletableFuture.completedFuture(List.of(site))
+                .thenCompose(sites -> fitness().enforcingAmong(sites));
     }
 
     private Residency residency() {
         Catalog current = catalog.get();
         Residency known = residency;
         if (!known.catalog().equals(current)) {
-            known = Residency.of(current);
+            known = Residency.of(current, config.residency());
             residency = known;
         }
         return known;
@@ -256,7 +269,7 @@ final class Router {
                 .thenCompose(capacities -> enter(post, able, capacities))
                 // A failure at Trino would abort the transaction, and Trino checks no property when one starts.
                 .exceptionallyCompose(fault -> Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction()
-                        ? CompletableFuture.completedFuture(sendToFail(post, able.get(0)))
+                        ? stillEnforces(able.get(0)).thenApply(yes -> sendToFail(post, able.get(0)))
                         : CompletableFuture.failedFuture(fault));
     }
 
@@ -273,7 +286,6 @@ final class Router {
         StatementDemand demand = new StatementDemand(config, post.residency.catalog(), learner);
         Function<List<String>, Query> at =
                 sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
-        Fitness fitness = new Fitness(post.statement, post.names, post.residency, this::watch);
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
         return gate.enter(
                         capacities.share(at.apply(able).cores(), able),
@@ -282,8 +294,9 @@ final class Router {
                         post.transaction,
                         maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
-                        .thenCompose(fitness::among)
+                        .thenCompose(sites -> fitness().among(sites, post.statement, post.names))
                         .thenCompose(fit -> admit(at.apply(fit), post, pass))
+                        .thenCompose(this::cancelUnlessEnforced)
                         .thenApply(lease -> follow(lease, post, capacities, pass))
                         .whenComplete((route, fault) -> {
                             if (fault != null || !route.errors().isEmpty()) {
@@ -319,6 +332,19 @@ final class Router {
                     leases.cancel(id); // It may have been admitted all the same.
                 }
             });
+        });
+    }
+
+    private CompletableFuture<RouterLeases.Held> cancelUnlessEnforced(RouterLeases.Held lease) {
+        String site = SiteWatch.siteOf(lease.decision());
+        if (site == null) {
+            return CompletableFuture.completedFuture(lease);
+        }
+        return stillEnforces(site).thenApply(yes -> lease).whenComplete((kept, fault) -> {
+            if (fault != null) {
+                lease.abandon();
+                leases.cancel(lease.decision().id());
+            }
         });
     }
 

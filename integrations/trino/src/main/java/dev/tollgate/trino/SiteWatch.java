@@ -43,6 +43,7 @@ final class SiteWatch {
 
     final Coordinator coordinator;
     final Sight sight;
+    final RulesCheck rules;
     final Workers workers;
     private final String site;
     private final RouterLeases leases;
@@ -72,6 +73,7 @@ final class SiteWatch {
             LongSupplier nanos) {
         site = cluster.site();
         sight = new Sight(cluster, coordinator, nanos);
+        rules = new RulesCheck(site, coordinator, nanos);
         workers = new Workers(cluster, coordinator, nanos.getAsLong());
         this.coordinator = coordinator;
         this.leases = leases;

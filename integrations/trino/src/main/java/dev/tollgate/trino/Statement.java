@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param type the name of its class in Trino's parser, such as Query or ShowTables
  * @param prefixes the schemas that it names, such as {@code hive.sales}, or else its catalogs
  * @param user the one that Trino is to run it as, or empty if the gateway found none
- * @param preparedStatements the client's header, or empty; so is {@code roles}
+ * @param preparedStatements the client's header, or empty
  * @param catalog the session's, or empty; so is {@code schema}
  */
 record Statement(
@@ -34,8 +34,7 @@ record Statement(
         List<String> prefixes,
         String catalog,
         String schema,
-        String preparedStatements,
-        String roles) {
+        String preparedStatements) {
     private static final Set<String> SIGN_INS = Set.of("/ui/login", "/ui/preview/auth/login");
 
     private static final String FULL_NAMES =
@@ -47,8 +46,7 @@ record Statement(
                 && !SIGN_INS.contains(request.path("requestURI").asText());
     }
 
-    static Statement of(
-            JsonNode request, List<UserMapping> mapping, @Nullable String preparedStatements, @Nullable String roles) {
+    static Statement of(JsonNode request, List<UserMapping> mapping, @Nullable String preparedStatements) {
         JsonNode parsed = request.path("trinoQueryProperties");
         if (!parsed.isObject()) {
             throw new RoutingRefusal(
@@ -81,12 +79,11 @@ record Statement(
                 prefixes,
                 parsed.path("defaultCatalog").asText(""),
                 parsed.path("defaultSchema").asText(""),
-                Objects.requireNonNullElse(preparedStatements, ""),
-                Objects.requireNonNullElse(roles, ""));
+                Objects.requireNonNullElse(preparedStatements, ""));
     }
 
     Statement withSql(String other) {
-        return new Statement(user, other, "", List.of(), List.of(), catalog, schema, "", roles);
+        return new Statement(user, other, "", List.of(), List.of(), catalog, schema, "");
     }
 
     /** The text of all its client's prepared statements of that name, in any case. Null if one is compressed. */
@@ -107,7 +104,7 @@ record Statement(
 
     /** The same for two posts only if one may use the other's lease. */
     String digest() {
-        return digestOf(String.join("\0", user, roles, catalog, schema, sql));
+        return digestOf(String.join("\0", user, catalog, schema, sql));
     }
 
     static String digestOf(String text) {
@@ -141,24 +138,9 @@ record Statement(
                 "(Show|Describe|Drop|Rename|Set).*|Explain|Prepare|Comment|AddColumn|CreateTable|CreateView|CreateSchema|Grant|Deny|Revoke");
     }
 
-    /** Whether it can show or copy the rows or statistics behind a view. A broken view can still be dropped. */
+    /** Whether Trino checks the tables behind the views that it names. A broken view can still be dropped. */
     boolean seesThroughViews() {
-        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView|Rename.*View|RenameTable");
-    }
-
-    /** Whether Trino may run the row filters and column masks of what it names. */
-    boolean appliesRules() {
-        return seesThroughViews() && !definesAView() && !type.matches("Rename.*|Analyze|TruncateTable");
-    }
-
-    /** Types that are not listed may, so a new one is not trusted with a table that has {@code allowed_sites}. */
-    boolean mayWriteRows() {
-        return !touchesOnlyMetadata() && !type.matches("Query|Analyze|TruncateTable|Call|CreateCatalog");
-    }
-
-    /** Whether what stands behind its target's name is left unread, so that a broken view can be replaced. */
-    boolean definesAView() {
-        return type.matches("Create.*View");
+        return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView");
     }
 
     private static String decoded(String text) {

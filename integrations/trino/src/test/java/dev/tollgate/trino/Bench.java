@@ -8,10 +8,10 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.sizing.Sizes;
 import dev.tollgate.trino.Coordinator.Listed;
+import dev.tollgate.trino.plugin.Handshake;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,15 +28,15 @@ final class Bench {
             security: {authority: a, certificate: c, key: k}
             catalog: catalog.yaml
             clusters: [{site: fra, url: "http://fra"}, {site: iad, url: "http://iad"}]
+            residency: {metastores: [[hive, ice], [pg]]}
             """;
-    private static final Catalog CATALOG = parse("""
+    static final Catalog CATALOG = parse("""
             tables:
               - {name: hive.sales.orders, sites: [fra], gb: 30}
               - {name: hive.sales.pay, sites: [fra], gb: 10, allowed_sites: [fra]}
               - {name: hive.us.*, sites: [iad], gb: 5, allowed_sites: [iad]}
               - {name: hive.scratch.*, sites: [fra], gb: 1}
               - {name: pg.*, sites: [iad], gb: 1, allowed_sites: [iad]}
-              - {name: ice.system.harmless, sites: [fra], gb: 1}
               - {name: ice.*, sites: [fra], gb: 1}
               - {name: ice.mixed.*, sites: [iad], gb: 1, allowed_sites: [iad]}
               - {name: ice.mixed.open, sites: [fra], gb: 1}
@@ -50,18 +50,30 @@ final class Bench {
         final Map<String, Listed> queries = new LinkedHashMap<>();
         final Set<String> hiddenUsers = new HashSet<>();
         final Set<String> inUnknownState = new HashSet<>();
-        final Map<String, Set<String>> views = new HashMap<>();
-        final Map<String, String> viewTexts = new HashMap<>();
-        final Map<String, String> redirects = new HashMap<>();
 
-        /** What filters and masks read, by user, roles and table, with spaces between. */
-        final Map<String, Behind> rules = new HashMap<>();
+        /** Views of tables that its rules deny. */
+        final Set<String> deniedViews = new HashSet<>();
+
+        /** What it says when it is asked for its rules. */
+        CompletableFuture<String> rules;
 
         CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
         final List<String> killed = new ArrayList<>();
 
         /** Answers wait for it. */
         CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
+
+        FakeCoordinator(String site) {
+            enforce(site, CATALOG);
+        }
+
+        void enforce(String site, Catalog catalog) {
+            String digest = Residency.of(
+                            catalog, parse(CONFIG, RouterConfig.class).residency())
+                    .digest();
+            rules = CompletableFuture.completedFuture(
+                    "Access Denied: " + Handshake.DENIAL + Handshake.answer(site, digest));
+        }
 
         void run(String queryId, String token) {
             list(queryId, "ann", token, "RUNNING", 0, "");
@@ -100,28 +112,13 @@ final class Bench {
         }
 
         @Override
-        public CompletableFuture<Behind> behind(String name) {
-            if (redirects.containsKey(name)) {
-                return CompletableFuture.completedFuture(new Behind(Set.of(redirects.get(name)), Set.of()));
-            }
-            Set<String> behind = views.getOrDefault(name, Set.of());
-            return behind == null
-                    ? CompletableFuture.failedFuture(new RoutingRefusal("Access Denied"))
-                    : CompletableFuture.completedFuture(new Behind(behind, Set.of(viewTexts.getOrDefault(name, ""))));
+        public CompletableFuture<String> rulesInForce() {
+            return rules;
         }
 
         @Override
-        public CompletableFuture<Behind> redirect(String name) {
-            return redirects.containsKey(name) ? behind(name) : CompletableFuture.completedFuture(Behind.NOTHING);
-        }
-
-        @Override
-        public CompletableFuture<Behind> readFor(Statement statement, String name) {
-            Behind read =
-                    rules.getOrDefault(String.join(" ", statement.user(), statement.roles(), name), Behind.NOTHING);
-            return read == null
-                    ? CompletableFuture.failedFuture(new RoutingRefusal("it does not tell"))
-                    : CompletableFuture.completedFuture(read);
+        public CompletableFuture<Boolean> deniesReading(String name) {
+            return answer.thenApply(go -> deniedViews.contains(name));
         }
 
         @Override
@@ -131,10 +128,11 @@ final class Bench {
     }
 
     final FakeLeases leases = new FakeLeases();
-    final FakeCoordinator fra = new FakeCoordinator();
-    final FakeCoordinator iad = new FakeCoordinator();
+    final FakeCoordinator fra = new FakeCoordinator("fra");
+    final FakeCoordinator iad = new FakeCoordinator("iad");
     final Set<String> switchedOff = new HashSet<>();
     CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
+    Catalog catalog = CATALOG;
     String identity = "ours";
     Router router;
     private Map<String, SiteWatch> watches;
@@ -175,7 +173,7 @@ final class Bench {
         strays = new StrayLeases(leases, ids, watches, () -> nanos);
         router = new Router(
                 parse(CONFIG + moreConfig, RouterConfig.class),
-                () -> CATALOG,
+                () -> catalog,
                 leases,
                 ids,
                 new Sizes(null),

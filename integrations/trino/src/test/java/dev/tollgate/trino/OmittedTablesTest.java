@@ -53,6 +53,6 @@ class OmittedTablesTest {
     }
 
     private static OmittedTables omittedFrom(String sql) {
-        return new OmittedTables(new Statement("ann", sql, "Query", List.of(), List.of(), "c", "s", "", ""));
+        return new OmittedTables(new Statement("ann", sql, "Query", List.of(), List.of(), "c", "s", ""));
     }
 }

@@ -44,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             ImportCommand.class,
             TrinoRouterCommand.class,
+            TrinoRulesCommand.class,
             UsageCommand.class,
             HelpCommand.class,
         })

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,6 +27,36 @@ record TrinoCalls(TrinoRig rig) {
 
     /** A query as the coordinator at {@code site} lists it. */
     record Seen(String site, String queryId, String leaseId, String state) {}
+
+    /** {@code site} is empty if the router refused it, and {@code error} if it finished. {@code rows} are JSON. */
+    record Result(String site, String rows, String error) {}
+
+    /** To its end, through the gateway. */
+    Result run(String sql, String... headers) throws IOException, InterruptedException {
+        HttpResponse<String> first = post(sql, headers);
+        if (first.statusCode() != 200) {
+            return new Result("", "", "HTTP " + first.statusCode() + ": " + first.body());
+        }
+        Result result = finish("", json(first));
+        return new Result(find(json(first)).site(), result.rows, result.error);
+    }
+
+    /** To its end, past the gateway. */
+    Result runAt(String site, String sql, String... headers) throws IOException, InterruptedException {
+        String[] all = Stream.concat(Stream.of("X-Trino-Source", SET_UP), Stream.of(headers))
+                .toArray(String[]::new);
+        return finish(site, json(send("POST", rig.trino(site).resolve("/v1/statement"), sql, all)));
+    }
+
+    private Result finish(String site, JsonNode first) throws IOException, InterruptedException {
+        ArrayNode rows = MAPPER.createArrayNode();
+        JsonNode page = first;
+        while (page.has("nextUri")) {
+            page = next(page);
+            page.path("data").forEach(rows::add);
+        }
+        return new Result(site, rows.toString(), page.at("/error/message").asText());
+    }
 
     /** Trino starts a query only when its client asks for the next page. */
     HttpResponse<String> post(String sql, String... headers) throws IOException, InterruptedException {
@@ -62,16 +93,6 @@ record TrinoCalls(TrinoRig rig) {
                 .filter(query -> query.queryId().equals(page.get("id").asText()))
                 .findAny()
                 .orElseThrow();
-    }
-
-    /** Runs a statement at each cluster, past the gateway. */
-    void setUp(String sql, String... headers) throws IOException, InterruptedException {
-        String[] all = Stream.concat(Stream.of("X-Trino-Source", SET_UP), Stream.of(headers))
-                .toArray(String[]::new);
-        for (String site : List.of("fra", "iad")) {
-            JsonNode page = untilEnd(json(send("POST", rig.trino(site).resolve("/v1/statement"), sql, all)));
-            assertThat(page.has("error")).as(page.toString()).isFalse();
-        }
     }
 
     /** The analysts' queries. */
@@ -135,8 +156,10 @@ record TrinoCalls(TrinoRig rig) {
         return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 
+    /** A post that says it was forwarded from HTTPS gets such addresses back. */
     private JsonNode next(JsonNode page) throws IOException, InterruptedException {
-        return json(send("GET", URI.create(page.get("nextUri").asText()), ""));
+        URI uri = URI.create(page.get("nextUri").asText().replace("https:", "http:"));
+        return json(send("GET", uri, ""));
     }
 
     private static JsonNode json(HttpResponse<String> response) throws IOException {

@@ -16,13 +16,16 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -47,22 +50,38 @@ final class TrinoRig implements AutoCloseable {
     LocalCluster cluster;
     Launch router;
 
+    // A trial may change these before the start.
+    String moreTables = "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n";
+    String residency = "{metastores: [[tpch]]}";
+    UnaryOperator<String> operatorsRules = rules -> rules;
+    UnaryOperator<String> configOfFra = config -> config;
+
     private final Map<String, String> ports = new HashMap<>();
+    private final Map<String, String> catalogs = new HashMap<>();
+    final Set<String> plugins = new HashSet<>(Set.of("http-event-listener", "password-authenticators"));
+    private final Map<String, Launch> coordinators = new HashMap<>();
     private final List<Launch> launches = new ArrayList<>();
     private final HttpServer sink = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
     TrinoRig(Path folder) throws IOException {
         this.folder = folder;
+        pickPorts();
+        addCatalog("tpch", "tpch", "tpch.splits-per-node=2\n");
+    }
+
+    void addCatalog(String name, String connector, String properties) {
+        plugins.add(connector.replace('_', '-'));
+        catalogs.put(name, "connector.name=" + connector + "\n" + properties);
     }
 
     void start() throws IOException, InterruptedException {
-        pickPorts();
         launch(folder, EXAMPLE.resolve("make-certificates"), "localhost").expect(0);
         startSink();
         if (!Files.exists(SERVER)) {
             launch(folder, "tar", "xzf", DOWNLOADS.resolve("trino-server.tar.gz"), "-C", DOWNLOADS)
                     .expect(0);
         }
+        configureRouter();
         List<Launch> servers = List.of(startTrino("fra"), startTrino("iad"), startGateway());
         Topology topology = Documents.read(EXAMPLE.resolve("topology.yaml"), Topology.class);
         cluster = LocalCluster.up(
@@ -70,20 +89,43 @@ final class TrinoRig implements AutoCloseable {
         for (Launch server : servers) {
             server.awaitOutput("SERVER STARTED");
         }
+        startRouter();
+    }
+
+    private void configureRouter() throws IOException {
         String secureFra = "https://localhost:" + ports.get("8443");
-        Files.writeString(
-                folder.resolve("catalog.yaml"),
-                example("catalog.yaml") + "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n"
-                        + "  - {name: memory.default.*, sites: [fra], gb: 0.01}\n");
+        Files.writeString(folder.resolve("catalog.yaml"), example("catalog.yaml") + moreTables);
         Files.writeString(
                 folder.resolve("router.yaml"),
                 example("router.yaml")
                         .replace(
                                 trino("fra") + "\"",
                                 secureFra + "\", password_file: password, authority: tls/authority.pem")
+                        .replace("{metastores: [[tpch]]}", residency)
                         .replace("lease_s: 15300", "lease_s: " + LEASE_S)
                         .replace("start_timeout_s: 75", "start_timeout_s: " + START_TIMEOUT_S));
-        startRouter();
+    }
+
+    /** As docs/trino.md says. The plugin is copied only once, since a running server has it open. */
+    void installRules(String site) throws IOException, InterruptedException {
+        Launch.tollgate(folder, "trino-rules", "--config", "router.yaml", "--out", "rules")
+                .expect(0);
+        Path from = folder.resolve("rules/" + site);
+        Path home = folder.resolve(site);
+        if (!Files.exists(home.resolve("plugin/tollgate"))) {
+            launch(folder, "cp", "-R", from + "/.", home).expect(0);
+        }
+        Files.move(
+                from.resolve("etc/tollgate.rules"), home.resolve("etc/tollgate.rules"), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    void restartTrino(String site) throws IOException, InterruptedException {
+        requireNonNull(coordinators.get(site)).process.destroyForcibly().waitFor();
+        launchTrino(site).awaitOutput("SERVER STARTED");
+    }
+
+    String postgres() {
+        return "jdbc:postgresql://localhost:" + ports.get("5432") + "/postgres";
     }
 
     void startRouter() throws IOException, InterruptedException {
@@ -149,32 +191,37 @@ final class TrinoRig implements AutoCloseable {
         sink.start();
     }
 
-    private Launch startTrino(String site) throws IOException {
+    private Launch startTrino(String site) throws IOException, InterruptedException {
         Path home = folder.resolve(site);
         Files.createDirectories(home.resolve("etc/catalog"));
         Files.createSymbolicLink(home.resolve("tls"), folder.resolve("tls"));
-        for (String plugin : List.of("tpch", "memory", "http-event-listener", "password-authenticators")) {
-            Path plugins = Files.createDirectories(home.resolve("plugin"));
-            Files.createSymbolicLink(plugins.resolve(plugin), SERVER.resolve("plugin/" + plugin));
+        Files.createDirectories(home.resolve("plugin"));
+        for (String plugin : plugins) {
+            Files.createSymbolicLink(home.resolve("plugin/" + plugin), SERVER.resolve("plugin/" + plugin));
         }
         String listener = example("coordinator/event-listener.properties");
         String diverted = listener.replace(
                 routerUrl().toString(), "http://127.0.0.1:" + sink.getAddress().getPort());
         Files.writeString(home.resolve("etc/event-listener.properties"), site.equals("iad") ? diverted : listener);
-        String config = example("coordinator/config.properties", site);
+        String config = example("coordinator/config.properties", site)
+                + "access-control.config-files=etc/tollgate.properties,etc/access-control.properties\n";
         Files.writeString(
-                home.resolve("etc/config.properties"), site.equals("fra") ? config + passwords(home) : config);
-        for (String file : List.of("access-control.properties", "rules.json")) {
-            Files.writeString(home.resolve("etc/" + file), example("coordinator/" + file));
-        }
+                home.resolve("etc/config.properties"),
+                site.equals("fra") ? configOfFra.apply(config + passwords(home)) : config);
+        Files.writeString(home.resolve("etc/rules.json"), operatorsRules.apply(example("coordinator/rules.json")));
         Files.writeString(
                 home.resolve("etc/access-control.properties"),
-                "security.refresh-period=1s\n",
-                StandardOpenOption.APPEND);
-        Files.writeString(home.resolve("etc/catalog/memory.properties"), "connector.name=memory\n");
-        Files.writeString(home.resolve("etc/catalog/tpch.properties"), "connector.name=tpch\ntpch.splits-per-node=2\n");
-        return java(
-                home,
+                example("coordinator/access-control.properties") + "security.refresh-period=1s\n");
+        for (Map.Entry<String, String> catalog : catalogs.entrySet()) {
+            Files.writeString(home.resolve("etc/catalog/" + catalog.getKey() + ".properties"), catalog.getValue());
+        }
+        installRules(site);
+        return launchTrino(site);
+    }
+
+    private Launch launchTrino(String site) throws IOException {
+        Launch server = java(
+                folder.resolve(site),
                 "-Dconfig=etc/config.properties",
                 "-Dnode.environment=example",
                 "-Dnode.internal-address=127.0.0.1",
@@ -185,6 +232,8 @@ final class TrinoRig implements AutoCloseable {
                 "-cp",
                 SERVER.resolve("lib") + "/*",
                 "io.trino.server.TrinoServer");
+        coordinators.put(site, server);
+        return server;
     }
 
     /** Gives a coordinator a second port, with HTTPS and the router's password. Returns the properties for it. */

@@ -23,7 +23,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -258,53 +257,6 @@ class TrinoTrial {
     }
 
     @Test
-    void aViewRunsWhereItsTablesMayBe() throws Exception {
-        trino.setUp(
-                "CREATE VIEW memory.default.inside AS TABLE nation",
-                "X-Trino-Catalog",
-                "tpch",
-                "X-Trino-Schema",
-                "sf1");
-        trino.setUp("CREATE VIEW memory.default.outside AS TABLE memory.default.inside");
-        trino.setUp("CREATE VIEW memory.default.open AS TABLE tpch.tiny.nation");
-        assertThat(siteOf("SELECT count(*) FROM memory.default.outside")).isEqualTo("iad");
-        assertThat(siteOf("SELECT count(*) FROM memory.default.open")).isEqualTo("fra");
-        assertRefused(trino.post("CREATE VIEW memory.default.v AS TABLE tpch.sf1.nation"), "outside its allowed_sites");
-    }
-
-    /** At fra the router signs in with its password, and so impersonates the analyst. */
-    @Test
-    void aFilteredOrMaskedTableRunsWhereItsRulesTablesMayBe() throws Exception {
-        for (String table : List.of("filtered", "masked")) {
-            trino.setUp("CREATE TABLE memory.default." + table + " AS SELECT BIGINT '1' id");
-        }
-        String rules = """
-                {"tables": [
-                  {"user": "ann", "table": "filtered", "privileges": ["SELECT"],
-                   "filter": "id IN (SELECT nationkey FROM tpch.sf1.nation)"},
-                  {"user": "ann", "table": "masked", "privileges": ["SELECT"],
-                   "columns": [{"name": "id", "mask": "(SELECT max(nationkey) FROM tpch.sf1.nation)"}]},
-                  {"privileges": ["SELECT", "INSERT", "OWNERSHIP", "GRANT_SELECT"]}],""";
-        String sound = Files.readString(folder.resolve("fra/etc/rules.json"));
-        try {
-            setRules(rules + sound.substring(1));
-            await("the new rules", () -> siteOf("TABLE memory.default.filtered").equals("iad"));
-            String copy = "CREATE TABLE memory.default.copy AS TABLE memory.default.masked";
-            await("those at iad", () -> trino.post(copy).statusCode() == 400);
-            assertThat(siteOf("TABLE memory.default.masked")).isEqualTo("iad");
-            assertThat(siteOf("TABLE memory.default.masked", "X-Trino-User", "bob"))
-                    .isEqualTo("fra");
-            assertRefused(trino.post(copy), "outside its allowed_sites");
-
-            setRules(sound.replace("\"new_user\": \".*\"", "\"new_user\": \"nobody\""));
-            await("no impersonation", () -> siteOf(AT_FRA).equals("iad"));
-        } finally {
-            setRules(sound);
-        }
-        await("the old rules", () -> siteOf(AT_FRA).equals("fra"));
-    }
-
-    @Test
     void cancellingTheLeaseKillsTheQuery() throws Exception {
         JsonNode page = trino.untilRows(trino.submit(LARGE));
         tollgate.cancel(trino.find(page).leaseId());
@@ -400,13 +352,6 @@ class TrinoTrial {
                 .isCloseTo(figures.get("executionTime").asDouble(), within(0.01));
         assertThat(query.cores() * query.durationS())
                 .isCloseTo(figures.get("cpuTime").asDouble(), within(0.001));
-    }
-
-    private static void setRules(String rules) throws Exception {
-        for (String site : List.of("fra", "iad")) {
-            Path next = Files.writeString(folder.resolve("next-rules.json"), rules);
-            Files.move(next, folder.resolve(site + "/etc/rules.json"), StandardCopyOption.ATOMIC_MOVE);
-        }
     }
 
     private static String siteOf(String sql, String... headers) throws IOException, InterruptedException {

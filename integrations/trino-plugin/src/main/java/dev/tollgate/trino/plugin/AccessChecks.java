@@ -1,0 +1,215 @@
+package dev.tollgate.trino.plugin;
+
+import io.trino.spi.QueryId;
+import io.trino.spi.connector.CatalogSchemaName;
+import io.trino.spi.connector.CatalogSchemaRoutineName;
+import io.trino.spi.connector.CatalogSchemaTableName;
+import io.trino.spi.security.SystemAccessControl;
+import io.trino.spi.security.SystemSecurityContext;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what each of Trino's access checks means for residency. Trino's interface changes with most releases, and its
+ * newer ones need a newer Java than this is built with. So a proxy takes the checks by name, and denies any that is new.
+ */
+final class AccessChecks implements InvocationHandler {
+    /** They neither read a table nor name one anew, so the operator's own access control decides them. */
+    private static final Set<String> UNRELATED = Set.of(
+            "checkCanCreateFunction",
+            "checkCanCreateRole",
+            "checkCanDenyEntityPrivilege",
+            "checkCanDenySchemaPrivilege",
+            "checkCanDenyTablePrivilege",
+            "checkCanDropCatalog",
+            "checkCanDropFunction",
+            "checkCanDropRole",
+            "checkCanDropSchema",
+            "checkCanExecuteQuery",
+            "checkCanGrantEntityPrivilege",
+            "checkCanGrantRoles",
+            "checkCanGrantSchemaPrivilege",
+            "checkCanGrantTablePrivilege",
+            "checkCanImpersonateUser",
+            "checkCanKillQueryOwnedBy",
+            "checkCanReadSystemInformation",
+            "checkCanRevokeEntityPrivilege",
+            "checkCanRevokeRoles",
+            "checkCanRevokeSchemaPrivilege",
+            "checkCanRevokeTablePrivilege",
+            "checkCanSetCatalogSessionProperty",
+            "checkCanSetEntityAuthorization",
+            "checkCanSetMaterializedViewAuthorization",
+            "checkCanSetSchemaAuthorization",
+            "checkCanSetTableAuthorization",
+            "checkCanSetUser",
+            "checkCanSetViewAuthorization",
+            "checkCanShowCreateFunction",
+            "checkCanShowCreateSchema",
+            "checkCanShowCurrentRoles",
+            "checkCanShowFunctions",
+            "checkCanShowRoleGrants",
+            "checkCanShowRoles",
+            "checkCanShowSchemas",
+            "checkCanShowTables",
+            "checkCanViewQueryOwnedBy",
+            "checkCanWriteSystemInformation",
+            "shutdown");
+
+    /** Names stay visible at every cluster, so that a listing does not depend on where it runs. */
+    private static final Set<String> FILTERS = Set.of(
+            "filterCatalogs",
+            "filterColumns",
+            "filterFunctions",
+            "filterSchemas",
+            "filterTables",
+            "filterViewQueryOwnedBy");
+
+    /** A view stores no rows, and what it reads is checked whenever it is read. */
+    private static final Set<String> READS = Set.of(
+            "checkCanAddColumn",
+            "checkCanAlterColumn",
+            "checkCanCreateView",
+            "checkCanCreateViewWithSelectFromColumns",
+            "checkCanDropColumn",
+            "checkCanDropMaterializedView",
+            "checkCanDropTable",
+            "checkCanDropView",
+            "checkCanRenameColumn",
+            "checkCanSelectFromColumns",
+            "checkCanSetColumnComment",
+            "checkCanSetTableComment",
+            "checkCanSetViewComment",
+            "checkCanShowColumns");
+
+    /**
+     * {@code LIKE t INCLUDING PROPERTIES} copies a location without showing it, so rows of the new table may land in t.
+     * Its only sign is the check for SHOW CREATE TABLE, which therefore counts as a write.
+     */
+    private static final Set<String> WRITES = Set.of(
+            "checkCanDeleteFromTable",
+            "checkCanInsertIntoTable",
+            "checkCanRefreshMaterializedView",
+            "checkCanRenameMaterializedView",
+            "checkCanRenameTable",
+            "checkCanRenameView",
+            "checkCanShowCreateTable",
+            "checkCanTruncateTable",
+            "checkCanUpdateTableColumns");
+
+    private static final Set<String> WRITES_WITH_PROPERTIES = Set.of(
+            "checkCanCreateMaterializedView",
+            "checkCanCreateSchema",
+            "checkCanCreateTable",
+            "checkCanSetMaterializedViewProperties",
+            "checkCanSetTableProperties");
+
+    private final String site;
+    private final RulesFile file;
+
+    /** Every check of a query is given its session's own ID object, so a guard lasts exactly as long as the session. */
+    private final Map<QueryId, QueryGuard> guards = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private AccessChecks(String site, RulesFile file) {
+        this.site = site;
+        this.file = file;
+    }
+
+    static SystemAccessControl at(String site, RulesFile file) {
+        return (SystemAccessControl) Proxy.newProxyInstance(
+                AccessChecks.class.getClassLoader(),
+                new Class<?>[] {SystemAccessControl.class},
+                new AccessChecks(site, file));
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given)
+            throws ReflectiveOperationException {
+        Object[] arguments = given == null ? new Object[0] : given;
+        if (method.getDeclaringClass() == Object.class) {
+            return method.invoke(this, arguments);
+        }
+        return answer(method.getName(), arguments);
+    }
+
+    private @Nullable Object answer(String check, Object[] arguments) {
+        if (FILTERS.contains(check)) {
+            return arguments[arguments.length - 1];
+        }
+        return switch (check) {
+            case "canAccessCatalog" -> true;
+            case "getRowFilters", "getEventListeners" -> List.of();
+            case "getColumnMask" -> Optional.empty();
+            case "getColumnMasks" -> Map.of();
+            // Trino's own message for false would not say why.
+            case "canExecuteFunction", "canCreateViewWithExecuteFunction" -> {
+                guard(arguments).callFunction((CatalogSchemaRoutineName) arguments[1]);
+                yield true;
+            }
+            default -> {
+                check(check, arguments);
+                yield null;
+            }
+        };
+    }
+
+    private void check(String check, Object[] arguments) {
+        if (READS.contains(check)) {
+            tablesAmong(arguments).forEach(guard(arguments)::read);
+        } else if (WRITES.contains(check)) {
+            tablesAmong(arguments).forEach(guard(arguments)::write);
+        } else if (WRITES_WITH_PROPERTIES.contains(check)) {
+            tablesAmong(arguments).forEach(guard(arguments)::write);
+            List<String> names = ((Map<?, ?>) arguments[2])
+                    .keySet().stream().map(String.class::cast).toList();
+            guard(arguments).setProperties(user(arguments), names);
+        } else if (!UNRELATED.contains(check)) {
+            checkOther(check, arguments);
+        }
+    }
+
+    private void checkOther(String check, Object[] arguments) {
+        switch (check) {
+            case "checkCanRenameSchema" ->
+                guard(arguments).renameSchema((CatalogSchemaName) arguments[1], (String) arguments[2]);
+            case "checkCanExecuteProcedure" ->
+                guard(arguments).callProcedure(user(arguments), (CatalogSchemaRoutineName) arguments[1]);
+            case "checkCanExecuteTableProcedure" ->
+                guard(arguments).callTableProcedure(user(arguments), (CatalogSchemaTableName) arguments[1], (String)
+                        arguments[2]);
+            case "checkCanCreateCatalog" -> guard(arguments).requireAdministrator(user(arguments), "create a catalog");
+            case "checkCanSetSystemSessionProperty" -> {
+                if (arguments[arguments.length - 1].equals(Handshake.PROPERTY)) {
+                    throw QueryGuard.denial(
+                            Handshake.answer(site, file.current().digest()));
+                }
+            }
+            default -> throw QueryGuard.denial("do not know this Trino's " + check + ", so they deny it.");
+        }
+    }
+
+    private QueryGuard guard(Object[] arguments) {
+        return guards.computeIfAbsent(
+                ((SystemSecurityContext) arguments[0]).getQueryId(),
+                id -> new QueryGuard(site, file.current().rules()));
+    }
+
+    private static String user(Object[] arguments) {
+        return ((SystemSecurityContext) arguments[0]).getIdentity().getUser();
+    }
+
+    private static Stream<CatalogSchemaTableName> tablesAmong(Object[] arguments) {
+        return Stream.of(arguments)
+                .filter(CatalogSchemaTableName.class::isInstance)
+                .map(CatalogSchemaTableName.class::cast);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.tollgate.trino;
+
+import static dev.tollgate.trino.Bench.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** hive.us.* may only be at iad, hive.scratch.* is at fra, and a statement that may run anywhere goes to fra. */
+class RoutingByAllowedSitesTest {
+    private final Bench bench = new Bench();
+
+    /** The tables are those that the real gateway lists. The outcome is a site, or part of a refusal. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            Query          | TABLE scratch.t                                       | hive.scratch.t                 | fra
+            Query          | TABLE scratch.v                                       | hive.scratch.v                 | iad
+            ShowStats      | SHOW STATS FOR scratch.v                              | hive.scratch.v                 | iad
+            Query          | SELECT * FROM scratch.v, pay                          | hive.scratch.v hive.sales.pay  | deny hive.scratch.v
+            DropView       | DROP VIEW scratch.v                                   | hive.scratch.v                 | fra
+            CreateView     | CREATE VIEW scratch.n AS TABLE scratch.v              | hive.scratch.n hive.scratch.v  | iad
+            Insert         | INSERT INTO us.p TABLE scratch.t                      | hive.scratch.t hive.us.p       | iad
+            Update         | UPDATE us.r SET a = 1                                 |                                | iad
+            RenameTable    | ALTER TABLE us.p RENAME TO q                          | hive.us.p hive.us.q            | iad
+            RenameSchema   | ALTER SCHEMA mixed RENAME TO us                       |                                | iad
+            RenameSchema   | ALTER SCHEMA scratch RENAME TO web                    |                                | fra
+            RenameView     | ALTER VIEW scratch.v RENAME TO w                      | hive.scratch.v hive.scratch.w  | does not say where hive.sales.w
+            Explain        | EXPLAIN UPDATE us.p SET a = 1                         |                                | iad
+            Explain        | EXPLAIN (TYPE IO) EXECUTE p                           |                                | EXPLAIN EXECUTE
+            ExplainAnalyze | EXPLAIN ANALYZE VERBOSE EXECUTE p                     |                                | EXPLAIN EXECUTE
+            ExplainAnalyze | EXPLAIN ANALYZE TABLE us.p                            | hive.us.p                      | iad
+            ShowStats      | SHOW STATS FOR (WITH nope AS (TABLE nope) TABLE nope) |                                | hive.sales.nope
+            DescribeOutput | DESCRIBE OUTPUT p                                     |                                | iad
+            DescribeOutput | DESCRIBE OUTPUT open                                  |                                | fra
+            DescribeOutput | DESCRIBE OUTPUT long                                  |                                | fra
+            ShowGrants     | SHOW GRANTS ON TABLE us.p                             |                                | iad
+            Grant          | GRANT SELECT ON hive.us.p TO bob                      |                                | iad
+            Revoke         | REVOKE SELECT ON SCHEMA us FROM bob                   |                                | iad
+            CreateTable    | CREATE TABLE us.n (LIKE pay)                          | hive.us.n                      | allowed_sites
+            Query          | SELECT * FROM TABLE(pg.system.query('TABLE p'))       | pg.system.query                | iad
+            Query          | SELECT * FROM TABLE(sequence(1, 3))                   | hive.scratch.sequence          | fra
+            Call           | CALL hive.system.sync_partition_metadata('us', 'p', 'FULL') |                          | iad
+            Call           | CALL system.vacuum(schema_name => 'web', table_name => 'c') |                          | fra
+            Call           | CALL pg.system.execute('DELETE FROM p')               |                                | iad
+            Analyze        | ANALYZE us.p                                          | hive.us.p                      | iad
+            TableExecute   | ALTER TABLE ice.s.t EXECUTE optimize                  |                                | fra
+            TableExecute   | ALTER TABLE ice.us.t EXECUTE optimize                 |                                | iad
+            Query          | TABLE us."a.information_schema.b"                     | hive.us.a.information_schema.b | iad
+            Query          | TABLE us."r$files"                                    | hive.us.r$files                | iad
+            Query          | SELECT * FROM ice.sales.pay, us.p                     | ice.sales.pay hive.us.p        | allowed_sites
+            DropTable      | DROP TABLE unlisted.t                                 | hive.unlisted.t                | does not say where
+            """)
+    void aStatementGoesWhereAllThatItNamesIsAllowed(String type, String sql, String tables, String outcome) {
+        bench.fra.deniedViews.add("hive.scratch.v");
+        String prepared = "p=" + encoded("SELECT a, b FROM web.c, us.p") + ", long=$zstd:KLUv, open="
+                + encoded("SELECT a, pay FROM web.c");
+        Router.Route route = bench.post(
+                        request(type, sql, tables == null ? new String[0] : tables.split(" ")),
+                        Map.of("X-Trino-Prepared-Statement", prepared))
+                .getNow(null);
+        if (outcome.matches("fra|iad")) {
+            assertThat(route.routingGroup()).as("%s", route).endsWith(outcome);
+            assertThat(bench.leases.asked.get(0).computeSites().contains("fra")).isEqualTo(outcome.equals("fra"));
+        } else {
+            assertThat(route.errors()).singleElement().asString().contains(outcome);
+            assertThat(bench.leases.asked).isEmpty();
+        }
+    }
+
+    @Test
+    void aViewIsLookedUpAgainForEachStatement() {
+        assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
+                .endsWith("fra");
+        bench.fra.deniedViews.add("hive.scratch.v");
+        assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
+                .endsWith("iad");
+    }
+
+    @Test
+    void aNameThatTheGatewayCannotPlaceIsRefusedWithTheCure() {
+        ObjectNode request = request("Query", "SELECT * FROM TABLE(sequence(1, 3))");
+        request.withObjectProperty("trinoQueryProperties").put("errorMessage", "Name not fully qualified");
+        assertThat(bench.route(request).errors()).singleElement().asString().contains("system.builtin.sequence");
+    }
+
+    private static String encoded(String sql) {
+        return URLEncoder.encode(sql, StandardCharsets.UTF_8);
+    }
+}
