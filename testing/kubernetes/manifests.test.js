@@ -102,7 +102,10 @@ const PROMISES = {
     check(manifests) {
       for (const { config, files, set } of nodesOf(manifests)) {
         const name = `${config.name}.json`;
-        assert.deepEqual(config, JSON.parse(readFileSync(join(work, `kit/hosts/${set.metadata.name}.tollgate.svc`, name))));
+        assert.deepEqual(
+          config,
+          JSON.parse(readFileSync(join(work, `kit/hosts/${set.metadata.name}.tollgate.svc`, name))),
+        );
         assert.doesNotMatch(atob(files[name]), /\n| {2}/);
       }
     },
@@ -162,7 +165,10 @@ const PROMISES = {
         const asksForLeases = (config.relay?.folders ?? []).some((folder) => !folder.immutable);
         assert.deepEqual(capabilities, { drop: ["ALL"], ...(asksForLeases && { add: ["LEASE", "SETUID"] }) });
         assert.equal(runAsNonRoot, !asksForLeases);
-        assert.equal(/^setpriv --reuid=65532 .*--ambient-caps=\+lease /.test(container.command.join(" ")), asksForLeases);
+        assert.equal(
+          /^setpriv --reuid=65532 .*--ambient-caps=\+lease /.test(container.command.join(" ")),
+          asksForLeases,
+        );
       }
     },
     plant: (manifests) => first(manifests, "relay").container.command.shift(),
@@ -245,7 +251,8 @@ for (const [promise, { check, plant }] of Object.entries(PROMISES)) {
 test("a Secret that Kubernetes would not take is refused", () => {
   const { metadata } = ofKind(render("large", 8), "Secret")[0];
   appendFileSync(join(work, `large/hosts/${metadata.name}.tollgate.svc/authority.pem`), "#".repeat(1 << 20));
-  const again = () => execFileSync(join(HOME, "deploy/kubernetes/render"), ["large", "i"], { cwd: work, stdio: "pipe" });
+  const again = () =>
+    execFileSync(join(HOME, "deploy/kubernetes/render"), ["large", "i"], { cwd: work, stdio: "pipe" });
   assert.throws(again, /Kubernetes takes 1 MiB/);
 });
 
