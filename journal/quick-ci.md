@@ -1,0 +1,54 @@
+# A quick CI
+
+## The problem
+
+`.ci/run` took 20 minutes on 32 cores, most of which were idle. Reading it showed four waits, one after another:
+
+1. Maven starts a module only when those that it depends on have finished, tests and all. The replica's tests and the simulation
+   take minutes, and the tests of `tools/cli` that start clusters came after both.
+2. Error Prone ran along the same chain, which is nine modules long.
+3. Python, Spark, the upgrade, the browser and Spin began only after all that. Spark's script then cleaned and compiled its modules again.
+4. The open bugs' tests came last, with one more build.
+
+## The design
+
+There are three stages, and a failure in one of the first two ends the run.
+
+| stage | runs |
+| --- | --- |
+| build | the one build of the jars and the archive, and the linters of shell, Python, JavaScript, links and alert rules |
+| lint | the formatter, Error Prone and NullAway, in one Maven for each module |
+| test | `./mvnw verify` for each module, and the other suites |
+
+The build deploys its jars to a repository under `target/ci`. Each later Maven reads that first and the user's repository second, so it can take one module alone.
+The `built` profile turns off all that writes classes or jars. The last suite fails if one was written all the same.
+
+Many tests have time limits, so each suite states the cores that it keeps busy, and starts when they are free. These numbers are estimates, which the summary's
+CPU column can correct. On two cores nearly every suite runs alone. The simulation and Spin only compute, and run at low priority.
+
+## Options
+
+All timings are from four cores of a machine that others kept busy, with a load of 40 to 80. They rank the options and are no more than that.
+
+| option | result |
+| --- | --- |
+| One Maven with more threads | Not tried. Threads don't shorten a chain. |
+| `install`, then each module alone | Not tried. Two checkouts would overwrite each other's jars in the user's repository. |
+| The goals `surefire:test` and `failsafe:integration-test` in place of `verify` | Not tried. It needs no profile, but would silently miss an execution that a pom adds later. |
+| Error Prone within the one build | 353 s and 804 s of CPU, nearly all along the chain, so that more cores gain little. |
+| A build without it, then each module's lint side by side (chosen) | The build takes 49 s and 94 s of CPU. It compiles twice, but packages once. |
+| Starting every suite at once | Not tried. Six clusters, six Spark estates and the unit tests would all start up together. |
+
+A Maven for each module costs about 9 s of CPU, with its test JVM.
+
+## What went wrong
+
+- Failsafe takes no notice of `-DskipTests`, so the first version's build ran every `*IT`. A dry run hid that, and the first real run showed it.
+- `-Dquick` also disables `ArchiveIT`, so testing with it would have dropped that test in silence. The test stage names the profiles to leave out instead.
+- A script's background commands ignore SIGINT, and their children inherit that. Suites start under job control, which also lets the script end each one's whole group.
+
+## Checks
+
+- With JUnit's dry run, and stand-ins for the suites outside Maven, the test stage named the same 277 classes as there are `*Test` and `*IT` files under `src/test/java`.
+- A planted failing test, a badly formatted JavaScript file and a shellcheck warning each failed the run, and were named in its summary. So were stand-ins that were killed or missing.
+- `.ci/quick` took 69 s for a change to two small modules.
