@@ -24,8 +24,8 @@ final class Processes {
 
     private final ClusterFolder folder;
     private final String clusterId;
-    /** A child does not show its mark until it has become the JVM. */
-    private final Map<Long, Process> children = new ConcurrentHashMap<>();
+    /** By node, since after a reboot one node's child may have another's old pid. It shows no mark until it is the JVM. */
+    private final Map<String, Process> children = new ConcurrentHashMap<>();
 
     private final Map<String, Map<String, String>> environments = new ConcurrentHashMap<>();
     private final Map<String, List<String>> launchers = new ConcurrentHashMap<>();
@@ -62,7 +62,7 @@ final class Processes {
         }
         builder.environment().putAll(environments.getOrDefault(node.name(), Map.of()));
         Process child = builder.start();
-        children.put(child.pid(), child);
+        children.put(node.name(), child);
         return child.pid();
     }
 
@@ -118,8 +118,8 @@ final class Processes {
     }
 
     private Optional<ProcessHandle> find(Node node) {
-        Process child = children.get(node.pid());
-        if (child != null && child.isAlive()) {
+        Process child = children.get(node.name());
+        if (child != null && child.pid() == node.pid() && child.isAlive()) {
             return Optional.of(child.toHandle());
         }
         return ProcessHandle.of(node.pid())
