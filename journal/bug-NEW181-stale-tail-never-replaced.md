@@ -15,4 +15,6 @@ Found by a fixer that was a model, in `faults slow-disks` on a very busy machine
 
 **Test.** `StaleTailTest` had not caught up after a minute without the fix. With it, `slow-disks` passed in its one run.
 
-**What remains.** If the leader has entries of an earlier term where the tail is, those are still passed one at a time. That takes two deposed leaders with uncommitted entries at the same indices.
+**The remainder, fixed later.** If the leader had entries of an earlier term where the tail was, those were still passed one at a time. That takes two deposed leaders with uncommitted entries at the same indices.
+The leader had been inferring the follower's log from its last entry. A follower's status now names the first entry of each term that it does not know to be committed, so the leader finds the exact place in one search.
+A follower of the last release names none, and is treated as before. `StaleTailTest.aTailOfALaterTermThanTheLeadersEntriesThereIsReplacedAtOnce` had not caught up after a minute without this.

@@ -26,6 +26,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param founding the digest of what its log starts from. Null likewise.
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
+     * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
      */
     record Details(
             boolean leads,
@@ -39,7 +40,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             @Nullable Map<String, Start> joined,
             @Nullable String founding,
             long origin,
-            @Nullable Terms terms) {}
+            @Nullable Terms terms,
+            @Nullable List<Position> tailTerms) {}
 
     /**
      * How far the restart rule lets it take part.

@@ -1,6 +1,7 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,8 +20,8 @@ final class StaleTail {
     }
 
     /**
-     * The index to send from, after a refusal that asks for {@code next}. A follower has no entry of a later term than
-     * its last. Going back too far only repeats entries, as long as the one before them is still in the log.
+     * The index to send from, after a refusal that asks for {@code next}. The follower's status has the terms of its
+     * tail. Going back too far only repeats entries, as long as the one before them is still in the log.
      */
     long skip(String follower, long matched, long next) {
         poller.poll(follower);
@@ -29,16 +30,24 @@ final class StaleTail {
             return next;
         }
         long low = Math.max(matched, log.division().getRaftLog().getStartIndex()) + 1;
-        long high = next;
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            Position entry = log.at(middle);
-            if (entry != null && entry.term() > status.last().term()) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
+        return log.search(low, next, entry -> hasParted(entry, status));
+    }
+
+    /** Whether the logs have parted at or before that entry of the leader's. */
+    private boolean hasParted(Position entry, PeerStatus follower) {
+        if (entry.term() > follower.last().term()) {
+            return true;
         }
-        return high;
+        Position ours = entry.index() <= follower.last().index()
+                ? entry
+                : log.at(follower.last().index());
+        List<Position> tailTerms = follower.details().tailTerms();
+        return ours != null
+                && tailTerms != null
+                && tailTerms.stream()
+                        .filter(first -> first.index() <= ours.index())
+                        .reduce((earlier, later) -> later)
+                        .filter(theirs -> theirs.term() != ours.term())
+                        .isPresent();
     }
 }
