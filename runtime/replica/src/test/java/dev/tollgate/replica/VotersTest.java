@@ -9,13 +9,19 @@ import dev.tollgate.replica.store.Checksum;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Manifest;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.statemachine.StateMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +75,39 @@ class VotersTest {
             copied.verify();
             assertThat(copied.hasAllChecksums()).isTrue();
             assertThat(copied.voters().current()).containsExactly("r0", "r1", "r2");
+        }
+    }
+
+    /** Ratis shuts it down if its election timer fires then, and the checkpoint's voters come a moment after its state. */
+    @Test
+    void aNewcomersElectionsStayPausedWhileItInstallsACheckpointThatDoesNotNameIt() throws Exception {
+        try (TestCell cell = foundedByThree()) {
+            cell.listAll();
+            cell.start(3, 4);
+            cell.awaitObstacle(3, "has yet to reach");
+            int leader = cell.leader();
+            cell.admitUntilPurged(leader, cell.get(leader).committed().index());
+            RaftServer.Division division = Internals.division(cell.get(3));
+            AtomicBoolean paused =
+                    (AtomicBoolean) Internals.read(Internals.read(division, "role"), "pauseLeaderElection");
+            CompletableFuture<Boolean> stayedPaused = new CompletableFuture<>();
+            StateMachine machine = division.getStateMachine();
+            InvocationHandler slowInstall = (proxy, method, arguments) -> {
+                if (method.getName().equals("event") && machine.getLatestSnapshot() != null && !stayedPaused.isDone()) {
+                    // Several rounds of the replica's upkeep.
+                    Thread.sleep(1000);
+                    stayedPaused.complete(paused.get());
+                }
+                return method.invoke(machine, arguments);
+            };
+            Class<?>[] types = {StateMachine.class};
+            Internals.field(division, "stateMachine")
+                    .set(division, Proxy.newProxyInstance(getClass().getClassLoader(), types, slowInstall));
+
+            cell.grow();
+            cell.awaitAgreement();
+
+            assertThat(stayedPaused).isCompletedWithValue(true);
         }
     }
 

@@ -46,10 +46,13 @@ final class Growth {
 
     /**
      * Ratis shuts down a replica whose election timer fires while its log does not make it a voter. One that is being fed
-     * can come to that at any moment, such as right after a slow install.
+     * can come to that at any moment, such as right after a slow install. An install ends the feeding before it changes the
+     * voters, so a pause lasts through it, and these are read in that order.
      */
     void guardNonVoter(Members members, boolean beingFed) throws IOException {
-        boolean pause = beingFed || !log.voters().contains(members.self());
+        boolean pause = beingFed
+                || (electionsPaused && !log.isSteady())
+                || !log.voters().contains(members.self());
         if (pause != electionsPaused && log.running()) {
             RaftServer.Division division = log.division();
             RaftGroupMemberId self = division.getMemberId();
