@@ -60,15 +60,24 @@ public record DataFolder(Path root, Identity identity) {
             checkOrLabel();
             Files.deleteIfExists(overrideFile());
             Starts.noteDowngrade(this);
-            Folders.delete(scratch());
-            Files.createDirectories(scratch());
-            Folders.replace(startsKeptMark(), Files::createFile);
-            Folders.sync(root);
+            emptyScratch();
             return lock;
         } catch (IOException | RuntimeException fault) {
             lock.close();
             throw fault;
         }
+    }
+
+    /** Files there without the mark mean a downgrade, so the mark is made before any other, and never deleted. */
+    private void emptyScratch() throws IOException {
+        for (Path entry : Folders.list(Files.createDirectories(scratch()))) {
+            if (!entry.equals(startsKeptMark())) {
+                Folders.delete(entry);
+            }
+        }
+        Files.write(startsKeptMark(), new byte[0]);
+        Folders.sync(scratch());
+        Folders.sync(root);
     }
 
     private void checkOrLabel() throws IOException {
