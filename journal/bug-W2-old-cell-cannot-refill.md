@@ -14,6 +14,8 @@ A higher limit alone would only have moved the wall to the call's deadline. Merg
 
 **Tests.** `ListingTest`, which has both releases' forms of the call.
 
+**Rerun,** once, on real processes and a very busy machine: an emptied replica refilled from 175,009 files in 299 s. With a small history, a replica of this release refilled from one of the last, and the reverse.
+
 ## What else grows
 
 The rest of the product was searched by reading: each message between nodes, each stored file, each limit on a size, and each deadline of the refill.

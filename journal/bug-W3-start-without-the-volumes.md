@@ -24,3 +24,5 @@ The last release stores one number and no claim, so each start that it tells of 
 **Cost.** Each start takes one more round of polls, and one more small sync at each replica.
 
 **Tests.** `LateVolumesTest`. Four of its cases fail on the old code, and one checks that a real move is still noticed.
+
+**Rerun.** On real processes, with two and with three volumes late, the cell served again. Each was run once.

@@ -44,8 +44,8 @@ import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.IOUtils;
 
 /** Real replicas in one process, on real sockets and disks. Replica 0 is the preferred leader. */
-final class TestCell implements AutoCloseable {
-    static final RaftTuning SMALL = new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000);
+public final class TestCell implements AutoCloseable {
+    public static final RaftTuning SMALL = new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000);
     static final RaftTuning PLAIN = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20);
 
     /** A round trip that leaves out the relays. */
@@ -74,7 +74,7 @@ final class TestCell implements AutoCloseable {
 
     Hearing hearing = Hearing.ENOUGH;
 
-    TestCell(Path root, int size, RaftTuning tuning, long roundTripMs) throws IOException {
+    public TestCell(Path root, int size, RaftTuning tuning, long roundTripMs) throws IOException {
         this.root = root;
         this.tuning = tuning;
         delayMs = roundTripMs / 2;
@@ -89,7 +89,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Leaves the later replicas out of the founding, and out of every configuration until {@link #listAll}. */
-    TestCell foundedWith(int size) {
+    public TestCell foundedWith(int size) {
         Cell whole = config.cells().get(0);
         config = ClusterConfig.found(
                 config.topology(),
@@ -104,7 +104,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Lists all five everywhere, and starts those that do not run. */
-    void grow() throws IOException {
+    public void grow() throws IOException {
         listAll();
         running.forEach((replica, up) -> up.readdress(config(replica)));
         start(IntStream.range(0, listed).filter(replica -> get(replica) == null).toArray());
@@ -143,7 +143,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Gives a replica a new address. */
-    void move(int replica) throws IOException {
+    public void move(int replica) throws IOException {
         ports[replica] = Ports.free();
         for (Relay[] from : relays) {
             IOUtils.cleanup(null, from[replica]);
@@ -151,7 +151,7 @@ final class TestCell implements AutoCloseable {
         }
     }
 
-    NodeConfig config(int replica) {
+    public NodeConfig config(int replica) {
         List<NodeConfig.Peer> peers = IntStream.range(0, listed)
                 .filter(other -> other != replica)
                 .mapToObj(other -> new NodeConfig.Peer(
@@ -175,7 +175,7 @@ final class TestCell implements AutoCloseable {
                 security.get(replica));
     }
 
-    Path folder(int replica) {
+    public Path folder(int replica) {
         return folders.getOrDefault(replica, root.resolve("r" + replica));
     }
 
@@ -193,16 +193,17 @@ final class TestCell implements AutoCloseable {
         return this;
     }
 
-    void start(int... replicas) throws IOException {
+    public void start(int... replicas) throws IOException {
         for (int replica : replicas) {
             Replica.Network agents =
                     new HealthySites(echo -> Optional.ofNullable(get(replica)).ifPresent(up -> up.receive(echo)));
-            Path ticket = FoundingTicket.of(Files.createDirectories(root), "r" + replica);
-            if (founders.remove(replica)) {
-                Files.write(ticket, new byte[0]);
-            }
+            handOutTicket(replica);
             Replica started = Replica.start(
-                    config(replica), ticket, FirstCopy.POLICY, agents, ownTuning.getOrDefault(replica, tuning));
+                    config(replica),
+                    ticket(replica),
+                    FirstCopy.POLICY,
+                    agents,
+                    ownTuning.getOrDefault(replica, tuning));
             if (witnessed != null) {
                 started.witnessed("agent", witnessed, Terms.NO_STAMP);
             }
@@ -211,8 +212,20 @@ final class TestCell implements AutoCloseable {
         }
     }
 
+    public Path ticket(int replica) {
+        return FoundingTicket.of(root, "r" + replica);
+    }
+
+    /** A founder that has not been given its ticket gets it as it first starts. */
+    public void handOutTicket(int replica) throws IOException {
+        Files.createDirectories(root);
+        if (founders.remove(replica)) {
+            Files.write(ticket(replica), new byte[0]);
+        }
+    }
+
     /** Side by side, since Ratis takes seconds to close. */
-    void stop(int... replicas) {
+    public void stop(int... replicas) {
         IntStream.of(replicas)
                 .mapToObj(running::remove)
                 .map(replica -> CompletableFuture.runAsync(replica::close, task -> new Thread(task).start()))
@@ -229,18 +242,18 @@ final class TestCell implements AutoCloseable {
     }
 
     /** A snapshot of a volume keeps its seal, and no copy of files does. But an earlier release's is sealed as found. */
-    void passForSnapshot(int replica) throws IOException {
+    public void passForSnapshot(int replica) throws IOException {
         for (String name : List.of("seal", "founding.json", "backup")) {
             Files.deleteIfExists(folder(replica).resolve(name));
         }
         Files.write(folder(replica).resolve("lock"), new byte[0]);
     }
 
-    Replica get(int replica) {
+    public Replica get(int replica) {
         return running.get(replica);
     }
 
-    void setCut(int replica, boolean cut) {
+    public void setCut(int replica, boolean cut) {
         for (int other = 0; other < ports.length; other++) {
             relays[replica][other].setCut(cut);
             relays[other][replica].setCut(cut);
@@ -248,7 +261,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Parts that side from the rest, and heals every other cut. */
-    void cutOff(List<Integer> side) {
+    public void cutOff(List<Integer> side) {
         for (int from = 0; from < ports.length; from++) {
             for (int to = 0; to < ports.length; to++) {
                 relays[from][to].setCut(side.contains(from) != side.contains(to));
@@ -261,7 +274,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Cuts off a minority of the voters, and submits on both sides. Only the majority may answer. */
-    Decision decideWithout(List<Integer> minority, String id) {
+    public Decision decideWithout(List<Integer> minority, String id) {
         cutOff(minority);
         long start = System.nanoTime();
         Map<Boolean, Decision> byMinority = new ConcurrentHashMap<>();
@@ -298,7 +311,7 @@ final class TestCell implements AutoCloseable {
                 .findFirst();
     }
 
-    int leader() {
+    public int leader() {
         return await(this::findLeader);
     }
 
@@ -311,7 +324,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Admits PREFIX0, PREFIX1... and returns the decisions. */
-    List<Decision> admit(String prefix, int count) {
+    public List<Decision> admit(String prefix, int count) {
         return IntStream.range(0, count)
                 .mapToObj(number -> ask(new Request.Submit(Samples.query(prefix + number), 10_000)))
                 .map(answer -> ((Answer.Recorded) answer).record().decision())
@@ -321,12 +334,12 @@ final class TestCell implements AutoCloseable {
     }
 
     /** All that {@link #admit} has returned. */
-    List<Decision> admitted() {
+    public List<Decision> admitted() {
         return admitted;
     }
 
     /** Admits until that replica's log has lost that entry. */
-    void admitUntilPurged(int replica, long index) {
+    public void admitUntilPurged(int replica, long index) {
         awaitTrue(() -> {
             admit("fill" + admitted.size() + "-", 20);
             return firstIndex(replica) > index;
@@ -345,11 +358,11 @@ final class TestCell implements AutoCloseable {
         }
     }
 
-    static void awaitCommitted(Replica replica, Position entry) {
+    public static void awaitCommitted(Replica replica, Position entry) {
         awaitTrue(() -> replica.committed().reaches(entry));
     }
 
-    void assertKeeps(List<Decision> decisions) {
+    public void assertKeeps(List<Decision> decisions) {
         for (Decision decision : decisions) {
             assertThat(ask(new Request.Get(decision.id())))
                     .isInstanceOfSatisfying(
@@ -359,7 +372,7 @@ final class TestCell implements AutoCloseable {
     }
 
     /** Waits until every running replica has caught up and has the leader's history. */
-    void awaitAgreement() {
+    public void awaitAgreement() {
         long seq = ((Answer.Synced) ask(new Request.Sync())).seq();
         for (Replica replica : running.values()) {
             awaitTrue(() -> replica.obstacle() == null && history(replica).size() >= seq);

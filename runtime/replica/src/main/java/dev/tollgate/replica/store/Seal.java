@@ -168,12 +168,12 @@ public final class Seal implements Closeable {
         text = next;
     }
 
-    private static long pinned(DataFolder data, Path seal, int pin) throws IOException {
+    static long pinned(DataFolder data, Path seal, int pin) throws IOException {
         return digest(attributes(seal, "unix:ino") + attributes(data.sealPin(pin), "unix:ino,ctime"));
     }
 
     /** The log may be replaced while the seal is left. */
-    private static long folders(DataFolder data) throws IOException {
+    static long folders(DataFolder data) throws IOException {
         return digest(attributes(data.raft(), "unix:ino")
                 + attributes(data.group(), "unix:ino")
                 + attributes(data.log(), "unix:ino"));
