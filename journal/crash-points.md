@@ -1,0 +1,43 @@
+# Crashing the real storage
+
+## The problem
+
+The simulation stops above Ratis and the disk, and the fault tests kill at random moments. So nothing checked the order of the writes to the log, the checkpoints, the seal and the roster.
+Commit a727598 had tests that crash real replicas between durable steps, but it had no seal and no roster. [The manual](../docs/storage.md#crash-points) says how they work now.
+
+## A seal cannot be copied
+
+A trial keeps an image of what a crash would leave, and writes it back as new files. The seal exists to tell such a copy from the folder, so every crashed replica would come back unsealed, and every blackout would end in a wait.
+
+| option | verdict |
+| --- | --- |
+| Crash the folder in place | The process runs on after its crash point, and changes the pins. Stopping that needs a hook on every write. Not built. |
+| Have the preloaded library answer `stat` with the old inodes and times | The most faithful, but it depends on which of several calls the JDK and the C library use. Not built. |
+| **Rewrite the copy's seal, if it held on the original** | Built, as `SealGraft`, with the product's own digests. It takes the worse case: a pin with an unsynced change breaks the seal. |
+
+## A cell's answers are not enough
+
+A cell goes on with one folder that has lost its seal or its roster, so the old checks would pass such a bug. `FolderWatch` reads both files at each of their syncs.
+
+My first planted fault, disks that ignore every sync, no longer showed a lost decision: the seals broke, and the cell rightly refused to serve. The plant for lost decisions is now a cell that goes on answering after its disks have stopped.
+Two more plants ignore the syncs of the pins and of the roster.
+
+The old tests passed over `scratch/`, as a start deletes it unread. That is no longer so, and the first bug was there.
+
+## What they found
+
+- [NEW410](bug-NEW410-crash-taken-for-a-downgrade.md): a crash during a start was taken for a downgrade.
+- [NEW411](bug-NEW411-newcomer-stops-after-an-install.md): a newcomer stopped after an install.
+
+## What they do not cover
+
+A plain write is no step, so a crash keeps all of a file's unsynced bytes or none. `InspectionTest` and the fault test `disks` tear records. No scene has a repair, an override, or records that are set aside.
+
+## Runs
+
+All were on four cores of a machine with a load average of 35 to 120, after both fixes.
+
+| what | result |
+| --- | --- |
+| CI's sample, beside the module's other tests | 13 points passed, and the three plants were caught, in 128 s |
+| Every point of the founding, the restart and the start without the volume, with no cuts | 320 passed and one was not reached, in 334 s |
