@@ -36,10 +36,22 @@ All timings are from four cores of a machine that others kept busy, with a load 
 | `install`, then each module alone | Not tried. Two checkouts would overwrite each other's jars in the user's repository. |
 | The goals `surefire:test` and `failsafe:integration-test` in place of `verify` | Not tried. It needs no profile, but would silently miss an execution that a pom adds later. |
 | Error Prone within the one build | 353 s and 804 s of CPU, nearly all along the chain, so that more cores gain little. |
-| A build without it, then each module's lint side by side (chosen) | The build takes 49 s and 94 s of CPU. It compiles twice, but packages once. |
+| A build without it, then each module's lint side by side (chosen) | The build takes 49 s and 94 s of CPU. The 30 lints take 780 s of CPU together, and the longest 64 s. It compiles twice, but packages once. |
 | Starting every suite at once | Not tried. Six clusters, six Spark estates and the unit tests would all start up together. |
 
 A Maven for each module costs about 9 s of CPU, with its test JVM.
+
+## Maven's own JVM
+
+The lint of `runtime/server`, run alternately:
+
+| flags | wall, s | CPU, s |
+| --- | --- | --- |
+| `-XX:TieredStopAtLevel=1 -XX:+UseSerialGC` (kept) | 37, 34, 34 | 45, 41, 43 |
+| the JVM's defaults | 35, 38 | 92, 95 |
+
+The two flags were not timed apart, and the third run with the defaults was cut short. The first flag also shrinks the code cache to 48 MB, which filled four times
+in one whole `./mvnw verify`, since each compilation loads Error Prone anew. `.mvn/jvm.config` gives it the usual 240 MB back. That gain was not timed.
 
 ## What went wrong
 
@@ -50,5 +62,5 @@ A Maven for each module costs about 9 s of CPU, with its test JVM.
 ## Checks
 
 - With JUnit's dry run, and stand-ins for the suites outside Maven, the test stage named the same 277 classes as there are `*Test` and `*IT` files under `src/test/java`.
-- A planted failing test, a badly formatted JavaScript file and a shellcheck warning each failed the run, and were named in its summary. So were stand-ins that were killed or missing.
+- A planted null fails its module's lint. A planted failing test, a badly formatted JavaScript file and a shellcheck warning each failed the run, and were named in its summary. So were stand-ins that were killed or missing.
 - `.ci/quick` took 69 s for a change to two small modules.
