@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 /** Orders of events that once broke a promise. The leader is that of cell 1 of 4, and cell n owns only site sn. */
 class LateInputsTest implements Outbox {
     private static final Message.Status STATUS = new Message.Status(
-            new Lineage(List.of(), new Lineage.Mark(1, 0, 0)), 0, null, new long[0], new long[0], null, null, null);
+            new Lineage(List.of(), new Lineage.Mark(1, 0, 0)), 0, null, new long[0], new long[0], null, null, null, 4);
 
     private static final Topology TOPOLOGY = topology(1);
     private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 4, 3));

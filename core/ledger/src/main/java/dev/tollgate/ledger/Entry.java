@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Fence.class, name = "fence"),
     @JsonSubTypes.Type(value = Entry.Seen.class, name = "seen"),
     @JsonSubTypes.Type(value = Entry.WentBack.class, name = "went_back"),
+    @JsonSubTypes.Type(value = Entry.StopLifted.class, name = "stop_lifted"),
     @JsonSubTypes.Type(value = Entry.Settle.class, name = "settle"),
     @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
     @JsonSubTypes.Type(value = Entry.Drained.class, name = "drained"),
@@ -168,8 +169,15 @@ public sealed interface Entry {
     /** How far other cells' logs have come, by cell. */
     record Seen(Map<Integer, Lineage.Mark> marks) implements Entry {}
 
-    /** Another cell has seen this log further along. The commit shows that the proposer was not merely deposed. */
-    record WentBack() implements Entry {}
+    /**
+     * Another cell has seen this log further along. The commit shows that the proposer was not merely deposed.
+     *
+     * @param certain that cell's gossip named its recipient. Up to release 0.3.0, it may have been about another log.
+     */
+    record WentBack(boolean certain) implements Entry {}
+
+    /** A {@link WentBack} that was not certain is void: each cell that could have caused it has vouched for this log. */
+    record StopLifted() implements Entry {}
 
     /** Every other cell that is not fenced has logged this many sites and resources. */
     record Settle(int sites, int resources) implements Entry {}

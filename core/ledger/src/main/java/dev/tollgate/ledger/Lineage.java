@@ -44,8 +44,10 @@ public record Lineage(List<Mark> earlier, Mark latest) {
 
     /** A mark from before the oldest epoch that is kept passes. */
     public boolean covers(Mark mark) {
-        return latest.covers(mark)
-                || mark.epoch < (earlier.isEmpty() ? latest : earlier.get(0)).epoch
-                || earlier.stream().anyMatch(ended -> ended.covers(mark));
+        return contains(mark) || mark.epoch < (earlier.isEmpty() ? latest : earlier.get(0)).epoch;
+    }
+
+    boolean contains(Mark mark) {
+        return latest.covers(mark) || earlier.stream().anyMatch(ended -> ended.covers(mark));
     }
 }

@@ -34,7 +34,13 @@ public enum Capability {
     SUPERSEDED_PROMISES(FeatureLevel.THREE),
 
     /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
-    DEADLINES(FeatureLevel.THREE);
+    DEADLINES(FeatureLevel.THREE),
+
+    /**
+     * The cluster has an ID, and a message that names no recipient is dropped. A cell that such a message once stopped logs
+     * that it serves again.
+     */
+    ADDRESSED_MESSAGES(FeatureLevel.THREE);
 
     private final int level;
 

@@ -2,6 +2,7 @@ package dev.tollgate.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     changes its meaning.
  * @param featureLevel see {@link FeatureLevel}
  * @param ownership null until something moves
+ * @param clusterId tells the cluster from any other that was founded on the same topology. It is random, and never
+ *     changes. Null below {@link Capability#ADDRESSED_MESSAGES}, or if the founder has given none.
  */
 public record ClusterConfig(
         long version,
@@ -19,9 +22,15 @@ public record ClusterConfig(
         List<Cell> cells,
         List<String> resources,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int featureLevel,
-        @Nullable Ownership ownership) {
+        @Nullable Ownership ownership,
+        @Nullable String clusterId) {
+    private static final Pattern CLUSTER_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+
     public ClusterConfig {
         FeatureLevel.requireKnown(featureLevel);
+        if (clusterId != null && !CLUSTER_ID.matcher(clusterId).matches()) {
+            throw new InvalidInputException("cluster_id", "must be 1 to 64 letters, digits, '-' or '_'.");
+        }
         cells = List.copyOf(cells);
         resources = List.copyOf(resources);
     }
@@ -34,12 +43,23 @@ public record ClusterConfig(
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
         topology.checkBlankTenants();
         return new ClusterConfig(
-                1, topology, cells, Amendment.checkSize(Amendment.resourceNames(topology)), FeatureLevel.LATEST, null);
+                1,
+                topology,
+                cells,
+                Amendment.checkSize(Amendment.resourceNames(topology)),
+                FeatureLevel.LATEST,
+                null,
+                null);
     }
 
     /** The same version at another level, which only a cluster's founder may choose. */
     public ClusterConfig foundedAt(int level) {
-        return new ClusterConfig(version, topology, cells, resources, level, ownership);
+        return new ClusterConfig(version, topology, cells, resources, level, ownership, clusterId);
+    }
+
+    /** The same version under an ID, which a cluster gets once: at its founding, or as its level rises. */
+    public ClusterConfig withClusterId(String id) {
+        return new ClusterConfig(version, topology, cells, resources, featureLevel, ownership, id);
     }
 
     /** The next version of a cluster that has no fenced cell. */

@@ -17,7 +17,8 @@ public record TopologyView(
         List<String> resources,
         List<String> fencedCells,
         int featureLevel,
-        @Nullable Ownership ownership) {
+        @Nullable Ownership ownership,
+        @Nullable String clusterId) {
 
     public static TopologyView of(ClusterConfig config, boolean latest, List<String> fencedCells) {
         return new TopologyView(
@@ -28,11 +29,12 @@ public record TopologyView(
                 config.resources(),
                 fencedCells,
                 config.featureLevel(),
-                config.ownership());
+                config.ownership(),
+                config.clusterId());
     }
 
     public ClusterConfig charter() {
-        return new ClusterConfig(version, topology, cells, resources, featureLevel, ownership);
+        return new ClusterConfig(version, topology, cells, resources, featureLevel, ownership, clusterId);
     }
 
     /** What the cluster would make of a change. */

@@ -206,6 +206,11 @@ public final class Replica implements AutoCloseable {
         return consensus.stampOf(term);
     }
 
+    /** What tells this cell's log from any other that was founded under its name. Zero until that is applied here. */
+    public long generation() {
+        return consensus.origin();
+    }
+
     /** Takes note that a node has seen that entry committed. A replica that lacks it does not lead. */
     public void witnessed(String node, Position entry, long stamp) {
         consensus.witnessed(node, entry, stamp);

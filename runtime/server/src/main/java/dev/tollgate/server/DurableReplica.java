@@ -106,6 +106,17 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
+    public @Nullable ClusterConfig config() {
+        LedgerView view = replica.ledger();
+        return view == null ? null : view.estate().charter();
+    }
+
+    @Override
+    public long generation() {
+        return replica.generation();
+    }
+
+    @Override
     public HeapShare heapShare() {
         return replica.heapShare();
     }

@@ -3,12 +3,15 @@ package dev.tollgate.server;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Site;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.NodeConfig;
 import io.vertx.core.Vertx;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -54,11 +57,22 @@ final class FeatureUpgrade {
                 .toList();
         if (below.isEmpty()) {
             var unused = cluster.askFirstCell(
-                    new Request.RaiseFeatureLevel(FeatureLevel.LATEST), Deadline.after(CHECK_EVERY_MS));
+                    new Request.RaiseFeatureLevel(FeatureLevel.LATEST, clusterId()), Deadline.after(CHECK_EVERY_MS));
         } else if (!below.equals(awaited)) {
             LOG.info("Feature level {} waits for these nodes to run this release: {}", FeatureLevel.LATEST, below);
         }
         awaited = below;
+    }
+
+    /**
+     * The ID that a cluster of an earlier release takes. A raise can be lost with a fenced cell or in a restore after some
+     * nodes have learnt of it, so it is the first cell's generation, on which the next raise agrees.
+     */
+    private String clusterId() {
+        long generation =
+                switchboard.generationOf(cluster.estate().cells().get(0).name());
+        return HexFormat.of()
+                .toHexDigits(generation != Recipient.UNKNOWN_GENERATION ? generation : new SecureRandom().nextLong());
     }
 
     /** A fenced cell and the agents at its sites, or at a retired one, may be off for good. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.server.http.Authenticator;
 import dev.tollgate.server.http.HttpFront;
@@ -230,6 +231,12 @@ public final class Node implements AutoCloseable {
         metrics.gauge("heap_limit_bytes", "The most heap that the process may use", jvm::maxMemory);
         metrics.gauge("open_calls", "Requests that wait for a leader's answer", switchboard::openCalls);
         metrics.gauge("mesh_connections", "Sound connections that this node dialled", switchboard::provenConnections);
+        metrics.counter(
+                "dropped_messages",
+                "Messages from other nodes that were not for this one",
+                "reason",
+                Recipient.Mismatch.values(),
+                switchboard::droppedMessages);
         metrics.gauge(
                 "refused_files",
                 "Configuration, token or certificate changes that could not be taken up",

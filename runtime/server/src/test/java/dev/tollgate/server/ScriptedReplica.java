@@ -3,11 +3,13 @@ package dev.tollgate.server;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
@@ -41,6 +43,10 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     volatile Function<Request, Answer> answers = request -> null;
 
     volatile Envelope.InForce inForce;
+    final BlockingQueue<Position> witnessed = new LinkedBlockingQueue<>();
+    volatile ClusterConfig config;
+    volatile long generation;
+    volatile Position committed = Position.NONE;
     volatile List<Event> history = List.of();
     volatile String leader;
     volatile Switchboard network;
@@ -100,6 +106,26 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     @Override
     public Envelope.InForce inForce() {
         return inForce;
+    }
+
+    @Override
+    public ClusterConfig config() {
+        return config;
+    }
+
+    @Override
+    public long generation() {
+        return generation;
+    }
+
+    @Override
+    public Position committed() {
+        return committed;
+    }
+
+    @Override
+    public void witnessed(String node, Position entry, long stamp) {
+        witnessed.add(entry);
     }
 
     @Override

@@ -189,19 +189,6 @@ class TopologyTest {
                 .isEqualTo("to");
     }
 
-    @Test
-    void aLeaderOfTheFirstReleaseIsAskedNothing() throws Exception {
-        ClusterConfig oldest = FIRST.foundedAt(FeatureLevel.ZERO);
-        goBy(us, oldest);
-        us.inForce = null;
-        us.holds = Request.Submit.class::isInstance;
-        start(oldest, us);
-        await(() -> agent.put("/v1/queries/q@iad?timeout_s=0", query(""))
-                .at("/detail")
-                .contains("older release"));
-        assertThat(us.held).isEmpty();
-    }
-
     private void start(ClusterConfig founding, ScriptedReplica... leaders) throws IOException {
         nodes = new Nodes(folder, founding)
                 .agent("iad", "iad")

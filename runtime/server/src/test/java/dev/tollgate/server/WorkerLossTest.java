@@ -36,7 +36,8 @@ class WorkerLossTest {
                         .listen(Address.parse(address));
                 NodeConfig.Peer peer = new NodeConfig.Peer("w", Role.WORKER, "a", "c", address, null, null);
                 NodeConfig.Listen unused = new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", null);
-                health.follow(new NodeConfig("agent", Role.AGENT, "a", "c", null, unused, null, List.of(peer), null));
+                health.follow(new NodeConfig(
+                        "agent", Role.AGENT, "a", "c", null, unused, Nodes.TWO_CELLS, List.of(peer), null));
                 while (!health.healthyMillicores().equals(WHOLE)) {
                     Thread.sleep(10);
                 }

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -106,15 +107,15 @@ public final class Mesh<T> {
         return true;
     }
 
-    /** Sends to the first address that is known to receive, or to all of them if none is. */
-    public void sendToAny(List<String> addresses, T message) {
-        for (String address : addresses) {
-            Connection<T> connection = dialled.get(new Line(address, Lane.ORDINARY));
-            if (connection != null && connection.proven() && connection.send(message)) {
+    /** Sends to the first of the nodes that is known to receive, or to all of them if none is. Each has its own message. */
+    public <N> void sendToAny(List<N> nodes, Function<N, String> address, Function<N, T> message) {
+        for (N node : nodes) {
+            Connection<T> connection = dialled.get(new Line(address.apply(node), Lane.ORDINARY));
+            if (connection != null && connection.proven() && connection.send(message.apply(node))) {
                 return;
             }
         }
-        addresses.forEach(address -> to(address).send(message));
+        nodes.forEach(node -> to(address.apply(node)).send(message.apply(node)));
     }
 
     /** How many of the connections that this node has dialled are in good order. */

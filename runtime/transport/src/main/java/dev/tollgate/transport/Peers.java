@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
     private final Map<String, Peer> byName = new HashMap<>();
     private final Map<String, List<Peer>> replicasByCell = new HashMap<>();
-    private final Map<String, List<String>> agentsBySite = new HashMap<>();
-    private final Map<String, List<String>> agentsOverLink = new HashMap<>();
+    private final Map<String, List<Peer>> agentsBySite = new HashMap<>();
+    private final Map<String, List<Peer>> agentsOverLink = new HashMap<>();
 
     public Peers(NodeConfig config) {
         config.peers().stream()
@@ -36,13 +36,12 @@ public final class Peers {
         return replicasByCell.getOrDefault(cell, List.of());
     }
 
-    /** The mesh addresses of a site's agents. */
-    public List<String> agentsAt(String site) {
+    public List<Peer> agentsAt(String site) {
         return agentsBySite.getOrDefault(site, List.of());
     }
 
-    /** The addresses by which a neighbour's agents are reached over the direct link only. */
-    public List<String> agentsOverLinkTo(String site) {
+    /** Those of a neighbour's agents that have an address on the direct link. */
+    public List<Peer> agentsOverLinkTo(String site) {
         return agentsOverLink.getOrDefault(site, List.of());
     }
 
@@ -51,9 +50,9 @@ public final class Peers {
         if (peer.role() == Role.REPLICA && peer.cell() != null) {
             add(replicasByCell, peer.cell(), peer);
         } else if (peer.role() == Role.AGENT) {
-            add(agentsBySite, peer.site(), peer.mesh());
+            add(agentsBySite, peer.site(), peer);
             if (peer.meshOverLink() != null) {
-                add(agentsOverLink, peer.site(), peer.meshOverLink());
+                add(agentsOverLink, peer.site(), peer);
             }
         }
     }

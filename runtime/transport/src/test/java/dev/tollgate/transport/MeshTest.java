@@ -174,7 +174,8 @@ class MeshTest {
         try (ServerSocket blackHole = loopbackSocket()) {
             List<String> addresses = List.of(Ports.freeAddress(), "127.0.0.1:" + blackHole.getLocalPort(), live);
             for (int number = 0; number < 20; number++) {
-                mesh.sendToAny(addresses, note(number));
+                Note note = note(number);
+                mesh.sendToAny(addresses, address -> address, address -> note);
                 assertThat(echoes.take()).isEqualTo(note(number));
                 assertThat(echoes.poll(10, TimeUnit.MILLISECONDS)).isNull();
             }

@@ -1,12 +1,18 @@
 package dev.tollgate.worker;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tollgate.model.Recipient;
+import org.jspecify.annotations.Nullable;
 
 /** What travels over a worker's mesh port. A worker never dials it: it answers on the caller's connection. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Note {
-    /** From an agent: asks for a heartbeat, and says how much of the site the worker stands for. */
-    record RollCall(long millicores) implements Note {}
+    /**
+     * From an agent: asks for a heartbeat, and says how much of the site the worker stands for.
+     *
+     * @param to null from release 0.3.0
+     */
+    record RollCall(long millicores, @Nullable Recipient to) implements Note {}
 
     /**
      * A worker's sign of life.

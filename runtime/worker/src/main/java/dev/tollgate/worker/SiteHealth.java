@@ -1,5 +1,8 @@
 package dev.tollgate.worker;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Site;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.EventLoops;
@@ -35,6 +38,8 @@ public final class SiteHealth implements AutoCloseable {
     private Map<String, Watch> byAddress = Map.of();
 
     private static final class Watch {
+        final Recipient worker;
+
         @Nullable
         Connection<Note> connection;
 
@@ -44,6 +49,10 @@ public final class SiteHealth implements AutoCloseable {
 
         long heardAtMs = LONG_AGO;
         long unansweredSinceMs = NEVER;
+
+        Watch(Recipient worker) {
+            this.worker = worker;
+        }
 
         boolean closed() {
             return connection != null && connection.closed();
@@ -62,7 +71,9 @@ public final class SiteHealth implements AutoCloseable {
         Map<String, Watch> watches = new LinkedHashMap<>();
         for (Peer peer : config.peers()) {
             if (peer.role() == Role.WORKER && peer.site().equals(config.site())) {
-                watches.put(peer.mesh(), byAddress.getOrDefault(peer.mesh(), new Watch()));
+                Recipient worker = Recipient.atSite(config.founding().clusterId(), peer.name(), peer.site());
+                Watch known = byAddress.get(peer.mesh());
+                watches.put(peer.mesh(), known != null && known.worker.equals(worker) ? known : new Watch(worker));
             }
         }
         byAddress = watches;
@@ -116,13 +127,13 @@ public final class SiteHealth implements AutoCloseable {
     }
 
     private void call(String address, long millicores) {
-        Watch watch = byAddress.getOrDefault(address, new Watch());
+        Watch watch = requireNonNull(byAddress.get(address));
         if (watch.closed()) {
             watch.unansweredSinceMs = LONG_AGO;
         }
         watch.unansweredSinceMs = Math.min(watch.unansweredSinceMs, Monotonic.millis());
         watch.connection = mesh.to(address);
-        watch.connection.send(new Note.RollCall(millicores));
+        watch.connection.send(new Note.RollCall(millicores, watch.worker));
     }
 
     private synchronized void hear(Connection<Note> from) {

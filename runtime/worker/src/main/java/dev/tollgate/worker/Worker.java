@@ -1,5 +1,6 @@
 package dev.tollgate.worker;
 
+import dev.tollgate.model.Recipient;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
@@ -34,6 +35,7 @@ public final class Worker implements AutoCloseable {
     private final Deque<Runnable> stopSteps = new ArrayDeque<>();
     private volatile long calledAtMs = Long.MIN_VALUE;
     private long millicores;
+    private boolean warnedOfStray;
 
     private Worker() {}
 
@@ -69,6 +71,7 @@ public final class Worker implements AutoCloseable {
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
         Context loop = loops.next();
+        Recipient self = Recipient.atSite(config.founding().clusterId(), config.name(), config.site());
         Workshop workshop = new Workshop();
         Forwarder forwarder = new Forwarder(
                 loops.vertx(),
@@ -83,15 +86,30 @@ public final class Worker implements AutoCloseable {
                         loops,
                         tls,
                         Note.class,
-                        (note, from) -> loop.runOnContext(ignored -> receive(note, from, workshop, forwarder)))
+                        (note, from) -> loop.runOnContext(ignored -> receive(note, self, from, workshop, forwarder)))
                 .listen(Address.parse(config.listen().mesh()));
         HealthPage.listen(
                 loops, Address.parse(config.listen().http()), tls, () -> calledAtMs > Monotonic.millis() - COUNTED_MS);
         LOG.info("{} listens at {}", config.name(), config.listen().mesh());
     }
 
-    private void receive(Note note, Connection<Note> from, Workshop workshop, Forwarder forwarder) {
+    /** An answer would have another site's lost worker counted as healthy. */
+    private void warnOfStray(Recipient to, Recipient self) {
+        if (!warnedOfStray) {
+            warnedOfStray = true;
+            LOG.warn(
+                    "Dropped a roll call: it is for {}, and this is {}. Give its agent the current configuration.",
+                    to,
+                    self);
+        }
+    }
+
+    private void receive(Note note, Recipient self, Connection<Note> from, Workshop workshop, Forwarder forwarder) {
         if (note instanceof Note.RollCall call) {
+            if (call.to() != null && call.to().mismatchWith(self) != null) {
+                warnOfStray(call.to(), self);
+                return;
+            }
             calledAtMs = Monotonic.millis();
             millicores = call.millicores();
         }

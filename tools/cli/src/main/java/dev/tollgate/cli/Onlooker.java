@@ -19,12 +19,10 @@ final class Onlooker {
             return new TollgateClient.Lookup(
                     BlockingClient.await(client.request("GET", path, null, QueryRecord.class)), false);
         } catch (TollgateException other) {
-            return switch (other.status()) {
-                case 202, 404 -> new TollgateClient.Lookup(null, other.status() == 202);
-                // A node of the last release knows no such parameter. Any other fault is told again.
-                case 400 -> client.blocking().get(id);
-                default -> throw other;
-            };
+            if (other.status() != 202 && other.status() != 404) {
+                throw other;
+            }
+            return new TollgateClient.Lookup(null, other.status() == 202);
         }
     }
 }

@@ -10,7 +10,6 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -71,9 +70,7 @@ final class UsageCommand extends ClientCommand {
         Usage usage = new Usage();
         try (TollgateClient client = connect()) {
             String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
-            boolean paged = await(client.topology()).featureLevel() >= FeatureLevel.TWO;
-            String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups
-                    + (paged ? "&limit=" + PAGE_ROWS : "") + "&cell=";
+            String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups + "&limit=" + PAGE_ROWS + "&cell=";
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
             new CellHistories(client, range.leftOut, err())
                     .forEachCell(
@@ -105,7 +102,7 @@ final class UsageCommand extends ClientCommand {
         }
     }
 
-    /** A replica with a new disk, or an older release's, needs a while for a long history. */
+    /** A replica with a new disk needs a while for a long history. */
     private Usage.Page awaitPage(TollgateClient client, String path, CompletableFuture<Usage.Page> asked) {
         for (CompletableFuture<Usage.Page> page = asked; ; page = ask(client, path)) {
             try {

@@ -81,7 +81,8 @@ final class Inheritance {
                 bounds,
                 byMove(Handover::ownReserved),
                 context.peers().heard(),
-                BillingPeriod.DAY.at(ledger.dateMs()));
+                BillingPeriod.DAY.at(ledger.dateMs()),
+                ledger.estate().cellCount());
     }
 
     private void noteVacated(int cell, List<Entry> due) {

@@ -1,6 +1,7 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.Peers;
@@ -114,12 +115,16 @@ public final class AdminHandler {
         return peers.fencedCells().stream().map(this::cellName).toList();
     }
 
-    public void raiseFeatureLevel(int level, Consumer<Answer> reply) {
+    public void raiseFeatureLevel(Request.RaiseFeatureLevel raise, Consumer<Answer> reply) {
         ClusterConfig config = states.estate().charter();
-        if (config.featureLevel() >= level) {
+        if (config.featureLevel() >= raise.level()) {
             sync(reply);
         } else if (mayAmend() && peers.allHaveThisVersion()) {
-            context.proposals().add(new Entry.Amend(amendment().raise(level)), reply, outcome -> synced());
+            ClusterConfig raised = amendment().raise(raise.level());
+            ClusterConfig next = raised.clusterId() == null && raise.clusterId() != null
+                    ? raised.withClusterId(raise.clusterId())
+                    : raised;
+            context.proposals().add(new Entry.Amend(next), reply, outcome -> synced());
         } else {
             reply.accept(whyNotAmending());
         }
@@ -130,7 +135,7 @@ public final class AdminHandler {
         if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)
                 && peers.allSay(
                         gossip -> gossip.status() != null && gossip.status().bounds() != null)) {
-            raiseFeatureLevel(FeatureLevel.OLDEST, answer -> {});
+            raiseFeatureLevel(new Request.RaiseFeatureLevel(FeatureLevel.OLDEST), answer -> {});
         }
     }
 

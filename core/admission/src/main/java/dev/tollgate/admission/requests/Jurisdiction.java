@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class Jurisdiction {
     private static final Answer WENT_BACK = new Answer.Unavailable(
             "Its data is older than what other cells have seen of it, so it answers nothing. Put the latest data back, or fence it.");
+    private static final Answer IN_DOUBT = new Answer.Unavailable(
+            "Its data is older than what other cells have seen of it, or their gossip was meant for another cell. It"
+                    + " answers once every other cell runs this release and confirms its data. If they cannot, put the"
+                    + " latest data back, or fence it.");
     private static final Answer AWAITING = new Answer.Unavailable(
             "It has just started, and is asking the other cells whether its data is the latest.");
 
@@ -32,7 +36,7 @@ public final class Jurisdiction {
         LedgerView view = states.ledger();
         if (rollbacks.wentBack()) {
             if (!view.fenced(view.cell())) {
-                return WENT_BACK;
+                return rollbacks.mayResume() ? IN_DOUBT : WENT_BACK;
             }
             // What is left of a fenced cell's history may still be read.
             return request instanceof Request.Sync ? null : new Answer.Gone("The cell is fenced.");

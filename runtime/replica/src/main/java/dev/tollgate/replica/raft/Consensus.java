@@ -213,6 +213,10 @@ public final class Consensus implements AutoCloseable {
         return engine.machine.terms().stampOf(term);
     }
 
+    public long origin() {
+        return engine.machine.terms().origin();
+    }
+
     /** Takes note that a node has seen that entry of this cell's log committed. */
     public void witnessed(String node, Position entry, long stamp) {
         engine.participant.witnesses.heard(node, entry, stamp);

@@ -7,7 +7,11 @@ import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration that a cell's log starts from. Under any other, the same records give other decisions, so every
@@ -32,7 +36,7 @@ public final class Founding {
         if (!digest(stored).equals(digest)) {
             throw new InvalidInputException(
                     "founding",
-                    "is not the topology that " + data.root() + " was founded on, so its decisions would change. Use"
+                    "is not the topology that " + data.root() + " was founded on, or has another cluster_id. Use"
                             + " the right folder, or restore the founding topology, which is in " + data.foundingFile()
                             + ".");
         }
@@ -71,9 +75,15 @@ public final class Founding {
 
     /** Replicas compare it, so it must be the same in every release. Where they stand is no part of it. */
     private static String digest(ClusterConfig founding) throws IOException {
-        Object[] parts = {
-            founding.version(), founding.featureLevel(), founding.topology(), founding.resources(), founding.ownership()
-        };
+        List<@Nullable Object> parts = new ArrayList<>(Arrays.asList(
+                founding.version(),
+                founding.featureLevel(),
+                founding.topology(),
+                founding.resources(),
+                founding.ownership()));
+        if (founding.clusterId() != null) {
+            parts.add(founding.clusterId());
+        }
         byte[] sorted = Json.TOLERANT
                 .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
                 .writeValueAsBytes(Json.TOLERANT.convertValue(parts, Object.class));

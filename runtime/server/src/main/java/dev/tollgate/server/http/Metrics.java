@@ -4,6 +4,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryRecord;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** What a node counts, in Prometheus' text form. */
 public final class Metrics {
@@ -49,6 +51,22 @@ public final class Metrics {
                 .name(PREFIX + name)
                 .help(help)
                 .callback(callback -> callback.call(value.getAsDouble()))
+                .register(registry);
+    }
+
+    /** A counter that is kept elsewhere, with one series for each of the label's values. */
+    public <E extends Enum<E>> void counter(
+            String name, String help, String label, E[] values, ToLongFunction<E> count) {
+        CounterWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .labelNames(label)
+                .callback(callback -> {
+                    for (E value : values) {
+                        callback.call(
+                                (double) count.applyAsLong(value), value.name().toLowerCase(Locale.ROOT));
+                    }
+                })
                 .register(registry);
     }
 

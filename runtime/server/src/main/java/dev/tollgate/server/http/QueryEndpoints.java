@@ -12,7 +12,6 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -176,17 +175,12 @@ final class QueryEndpoints {
         return Json.parse(empty ? "{}".getBytes(StandardCharsets.UTF_8) : exchange.body(), type);
     }
 
-    /** A leader of the last release could not read the request. */
     private void resume(HttpExchange exchange) {
         String id = QueryId.check(exchange.variable());
         exchange.caller().checkOwns(id);
         String holder = Json.parse(exchange.body(), Resumption.class).holder();
         Deadline deadline = exchange.deadline();
-        if (cluster.estate().hasLevel(FeatureLevel.TWO)) {
-            askHome(id, new Request.Resume(id, holder, deadline.remainingMs()), deadline, exchange::respond);
-        } else {
-            exchange.respond(Response.of(Answer.RESUME_AWAITS_UPGRADE));
-        }
+        askHome(id, new Request.Resume(id, holder, deadline.remainingMs()), deadline, exchange::respond);
     }
 
     private void quote(HttpExchange exchange) {

@@ -8,8 +8,10 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.formats.JsonList;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.routing.Packet;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -38,8 +40,8 @@ public final class WarmUp {
 
     /** Encodes and decodes them as the mesh would. */
     public static void carry(Request request, Answer answer) {
-        carry(new Envelope.Ask(0, 0, request, null, new Envelope.Commit(0, 0, 0, 1), FeatureLevel.LATEST));
-        carry(new Envelope.Reply(0, 0, answer, null, new Envelope.Commit(0, 0, 0, 1), null));
+        carry(new Envelope.Ask(0, 0, request, null, new Envelope.Commit(0, 0, 0, 1, 1), FeatureLevel.LATEST));
+        carry(new Envelope.Reply(0, 0, answer, null, new Envelope.Commit(0, 0, 0, 1, 1), null));
     }
 
     public static void carry(Message message) {
@@ -47,6 +49,6 @@ public final class WarmUp {
     }
 
     private static void carry(Envelope envelope) {
-        Binary.decodeRun(Binary.encode(envelope), Envelope.class);
+        Binary.decodeRun(Binary.encode(new Packet(Recipient.replica("c", "n", "a", 1), "n", envelope)), Packet.class);
     }
 }

@@ -4,6 +4,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
 import java.util.HashSet;
@@ -29,14 +30,18 @@ final class CellRoute {
 
         /** Null for this process, and for a name that the configuration lacks. */
         @Nullable
-        Connection<Envelope> connectionTo(String name);
+        Connection<Packet> connectionTo(String name);
 
         /** The same, for reports. */
         @Nullable
-        Connection<Envelope> bulkConnectionTo(String name);
+        Connection<Packet> bulkConnectionTo(String name);
 
         /** This node's question to them. */
         Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen, boolean recalled);
+
+        /** Null for a name that the configuration lacks. */
+        @Nullable
+        Packet address(String name, Envelope envelope);
 
         /** False if the envelope was dropped. */
         boolean send(String name, Envelope envelope);
@@ -105,13 +110,13 @@ final class CellRoute {
     void tell(Message.Gossip gossip) {
         String target = leader;
         Envelope envelope = new Envelope.Tell(gossip);
-        Connection<Envelope> connection = target == null ? null : replicas.connectionTo(target);
+        Connection<Packet> connection = target == null ? null : replicas.connectionTo(target);
         // Not merely free of doubt: a dead leader is dialled again and again, and each new attempt looks hopeful.
-        if (connection == null || !connection.proven()) {
+        if (target == null || connection == null || !connection.proven()) {
             replicas.names().forEach(name -> replicas.send(name, envelope));
             search();
         } else {
-            connection.send(envelope);
+            replicas.send(target, envelope);
         }
     }
 
@@ -121,6 +126,28 @@ final class CellRoute {
             call.obstacle = declined.why();
             park(call);
         }
+    }
+
+    /** The connection to that replica's address is sound, so nothing else would show that it leads to another node. */
+    void bounced(String replica) {
+        boolean wasLeader = replica.equals(leader);
+        for (Call call : calls.values()) {
+            if (replica.equals(call.sentTo)) {
+                call.obstacle =
+                        "Another node, or another generation of the cell, is at the address of " + replica + ".";
+                park(call);
+            }
+        }
+        if (wasLeader) {
+            leader = null;
+            search();
+        }
+    }
+
+    /** That of the furthest commit that this node has seen. */
+    long generation() {
+        Envelope.Commit furthest = seen.get();
+        return furthest == null ? Recipient.UNKNOWN_GENERATION : furthest.generation();
     }
 
     /** Hearsay is taken only when there is nothing better, since a follower is the last to learn of a death. */
@@ -161,9 +188,9 @@ final class CellRoute {
 
     /** Ends the calls whose time is up, and sends again those that were lost or went to a former leader. */
     synchronized void sweep() {
-        Set<Connection<Envelope>> awaited = new HashSet<>();
+        Set<Connection<Packet>> awaited = new HashSet<>();
         for (Call call : calls.values()) {
-            Connection<Envelope> via = call.via;
+            Connection<Packet> via = call.via;
             if (via != null && via.closed()) {
                 park(call);
             }
@@ -204,9 +231,10 @@ final class CellRoute {
         call.sentTo = target;
         Request request = asItStands(call);
         Envelope.Ask ask = new Envelope.Ask(cell, call.number, request, call.events, seen.get(), FeatureLevel.LATEST);
-        Connection<Envelope> via = ask.isReport() ? replicas.bulkConnectionTo(target) : replicas.connectionTo(target);
+        Connection<Packet> via = ask.isReport() ? replicas.bulkConnectionTo(target) : replicas.connectionTo(target);
         call.via = via;
-        if (via == null) {
+        Packet packet = replicas.address(target, ask);
+        if (via == null || packet == null) {
             if (!replicas.send(target, ask)) {
                 park(call);
             }
@@ -216,7 +244,7 @@ final class CellRoute {
         Runnable giveBack = unsent.take(request);
         if (giveBack == null) {
             finish(new Envelope.Reply(cell, call.number, BulkyMessages.NO_ROOM, null));
-        } else if (!via.send(ask, giveBack)) {
+        } else if (!via.send(packet, giveBack)) {
             park(call);
         }
     }
@@ -282,7 +310,7 @@ final class CellRoute {
     }
 
     private boolean doubtful(String replica) {
-        Connection<Envelope> connection = replicas.connectionTo(replica);
+        Connection<Packet> connection = replicas.connectionTo(replica);
         return connection != null && connection.doubtful();
     }
 
@@ -294,7 +322,7 @@ final class CellRoute {
         final Deadline deadline;
         final Consumer<Envelope.Reply> done;
         volatile @Nullable String sentTo;
-        volatile @Nullable Connection<Envelope> via;
+        volatile @Nullable Connection<Packet> via;
         volatile boolean toldOfHangUp;
         volatile String obstacle = "Its leader is unknown, unreachable or slow.";
 

@@ -5,7 +5,6 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.replica.SharedRound;
@@ -42,8 +41,6 @@ public final class ClusterRouter {
     private static final Answer SILENT = new Answer.Unavailable("A cell did not answer in time.");
     private static final Answer CELL_BEHIND =
             new Answer.Unavailable("The query names a site that its cell has not heard of yet.");
-    private static final Answer OLDER_LEADER = new Answer.Unavailable(
-            "The cell's leader runs an older release, and the cluster is at feature level 0. Upgrade every node.");
     private static final Pattern SITE_FIELD = Pattern.compile(".*(sites|result_site)(\\[\\d+])?");
 
     private final Switchboard switchboard;
@@ -277,33 +274,14 @@ public final class ClusterRouter {
     }
 
     private void ask(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
-        if (request instanceof Request.Sync || !mayLeadAsOlderRelease(cell)) {
-            send(cell, request, deadline, done);
-            return;
-        }
-        send(cell, new Request.Sync(), deadline, synced -> {
-            if (synced instanceof Answer.Synced) {
-                send(cell, request, deadline, done);
-            } else {
-                done.accept(synced);
-            }
-        });
-    }
-
-    private void send(int cell, Request request, Deadline deadline, Consumer<Answer> done) {
         Estate before = estate();
         switchboard.ask(cell, request, before, deadline, answer -> {
             known.learn(cell, answer, before);
             if (answer instanceof Answer.Unavailable) {
                 askWhetherFenced(cell);
             }
-            done.accept(answer instanceof Answer.Synced && mayLeadAsOlderRelease(cell) ? OLDER_LEADER : answer);
+            done.accept(answer);
         });
-    }
-
-    /** The first release ignores part of what this one asks, and would answer as if it had not. */
-    private boolean mayLeadAsOlderRelease(int cell) {
-        return !estate().hasLevel(FeatureLevel.ONE) && switchboard.inForceAt(cell) == null;
     }
 
     /** A fenced cell is stopped, so only another can say that it is no use waiting for it. */

@@ -6,10 +6,11 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.server.usage.UsageRange;
 import org.jspecify.annotations.Nullable;
 
-/** What replicas and agents send each other over the mesh. */
+/** What replicas and agents send each other over the mesh, each in a {@link Packet} that names its recipient. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Envelope {
     /** A message between leaders and agents. */
@@ -22,7 +23,7 @@ public sealed interface Envelope {
      * @param cell named so that a wrong address can never get an ID decided away from its home
      * @param events what to read from the history once the request, a sync, is done
      * @param seen the furthest that the sender has seen the cell commit
-     * @param featureLevel the highest that the sender can run, or 0 from an earlier release
+     * @param featureLevel the highest that the sender can run. Release 0.3.0 refuses a request without it.
      */
     @JsonTypeName("Ask")
     record Ask(
@@ -64,7 +65,7 @@ public sealed interface Envelope {
      * @param featureLevel the highest that the sender can run
      * @param seen the furthest that the sender has seen the cell commit
      * @param startingIn from a replica that has just started, to any node: its cell, about which it wants to be asked
-     * @param heapBytes the most heap that the sender may use, or 0 from an earlier release
+     * @param heapBytes the most heap that the sender may use
      * @param recalled it saw that before it last started, so its own disk may have gone back in time since
      */
     @JsonTypeName("WhoLeads")
@@ -86,8 +87,12 @@ public sealed interface Envelope {
             @Nullable Commit committed,
             @Nullable InForce inForce) implements Envelope {}
 
+    /** From a node that has dropped a packet, since it is not that recipient. */
+    @JsonTypeName("Bounced")
+    record Bounced(Recipient wanted) implements Envelope {}
+
     /**
-     * What a leader goes by, so that a node can tell when its own view is old. Earlier releases send none.
+     * What a leader goes by, so that a node can tell when its own view is old.
      *
      * @param fences how many cells it knows to be fenced
      * @param settledSites how many of the sites every cell has heard of
@@ -97,13 +102,15 @@ public sealed interface Envelope {
     /**
      * An entry of a cell's log that is committed. If all its replicas go back in time, other nodes still know of it.
      *
-     * @param stamp tells its term from another of the same number. Zero from the release before this one.
+     * @param stamp tells its term from another of the same number.
+     * @param generation that of the cell. Release 0.3.0 sends none.
      */
     record Commit(
             int cell,
             long term,
             long index,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stamp) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stamp,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long generation) {
         boolean follows(@Nullable Commit other) {
             return other == null || term > other.term || (term == other.term && index > other.index);
         }

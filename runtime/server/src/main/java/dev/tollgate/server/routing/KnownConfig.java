@@ -72,7 +72,7 @@ final class KnownConfig {
         ClusterConfig known = estate.charter();
         boolean replaces = estate == before && hasLastWord(from) && !config.equals(known);
         if (replaces || (config.version() > known.version() && !fenced(from))) {
-            switchboard.useCells(config.cells());
+            switchboard.use(config);
             estate = new Estate(config);
             if (!config.topology().tenants().equals(known.topology().tenants())) {
                 switchboard.tenantsChanged();

@@ -4,7 +4,9 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.OtherSites;
@@ -53,6 +55,16 @@ public interface LocalReplica extends AutoCloseable {
     /** Null until it has applied a batch. */
     default Envelope.@Nullable InForce inForce() {
         return null;
+    }
+
+    /** The configuration in its log. Null until it has applied a batch. */
+    default @Nullable ClusterConfig config() {
+        return null;
+    }
+
+    /** See {@link Recipient#generation}. */
+    default long generation() {
+        return Recipient.UNKNOWN_GENERATION;
     }
 
     /** The last entry that it knows to be committed. */

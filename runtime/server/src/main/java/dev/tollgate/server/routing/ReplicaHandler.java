@@ -2,10 +2,11 @@ package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
-import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.ReadingDesk;
 import dev.tollgate.replica.store.Position;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaHandler {
     private static final int FULL_PAGE_BYTES = 4 << 20;
     private static final Answer STILL_SUMMING = new Answer.Overloaded(Usage.STILL_SUMMING);
-    private static final String OLDER_NODE =
-            "The node that was asked runs an older release, which this cluster cannot work with. Upgrade it.";
     private static final long MIB = 1 << 20;
     private static final String SOME_NODE = "another node";
 
@@ -57,6 +56,7 @@ final class ReplicaHandler {
         } else if (envelope instanceof Envelope.WhoLeads question) {
             witnessed(Objects.requireNonNullElse(question.node(), SOME_NODE), question.seen());
             if (name.equals(replica.leader())) {
+                serveOnceIfOfNewGeneration(question.seen());
                 back.send(new Envelope.Leads(
                         cell, name, true, replica.obstacle() == null ? committed() : null, replica.inForce()));
             }
@@ -67,7 +67,7 @@ final class ReplicaHandler {
 
     void heapReported(String otherReplica, long bytes) {
         HeapShare share = replica.heapShare();
-        if (share != null && bytes > 0) {
+        if (share != null) {
             share.reported(otherReplica, bytes);
         }
     }
@@ -86,7 +86,26 @@ final class ReplicaHandler {
     /** A cell on old disks elects a leader and refuses everything. Its entries must not be held against the right disks. */
     private Envelope.@Nullable Commit committed() {
         Position entry = replica.committed();
-        return hasServed ? new Envelope.Commit(cell, entry.term(), entry.index(), replica.stampOf(entry.term())) : null;
+        return hasServed
+                ? new Envelope.Commit(
+                        cell, entry.term(), entry.index(), replica.stampOf(entry.term()), replica.generation())
+                : null;
+    }
+
+    /** Its first commit tells other nodes of a new generation. Until then their requests are dropped, so it asks itself. */
+    private void serveOnceIfOfNewGeneration(Envelope.@Nullable Commit seen) {
+        if (!hasServed
+                && seen != null
+                && seen.generation() != Recipient.UNKNOWN_GENERATION
+                && seen.generation() != replica.generation()) {
+            replica.request(new Request.Sync(), this::noteServed);
+        }
+    }
+
+    private void noteServed(Answer answer) {
+        if (!hasServed && !(answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded)) {
+            hasServed = true;
+        }
     }
 
     private void serve(Envelope.Ask ask, WayBack back) {
@@ -95,11 +114,6 @@ final class ReplicaHandler {
             return;
         }
         witnessed(SOME_NODE, ask.seen());
-        Envelope.InForce inForce = ask.featureLevel() == FeatureLevel.ZERO ? replica.inForce() : null;
-        if (inForce != null && inForce.featureLevel() != FeatureLevel.ONE) {
-            reply(ask, new Answer.Unavailable(OLDER_NODE), null, back);
-            return;
-        }
         Runnable giveBack = requests.take(ask.request());
         if (giveBack == null) {
             reply(ask, BulkyMessages.NO_ROOM, null, back);
@@ -107,9 +121,7 @@ final class ReplicaHandler {
         }
         replica.request(ask.request(), answer -> {
             giveBack.run();
-            if (!hasServed && !(answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded)) {
-                hasServed = true;
-            }
+            noteServed(answer);
             if (answer instanceof Answer.Unavailable unavailable) {
                 back.send(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
                 correct(back);

@@ -3,6 +3,7 @@ package dev.tollgate.server.routing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Threads;
 import java.io.IOException;
@@ -26,13 +27,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the furthest that this node has seen each cell commit, so that it is still a witness after a restart. The node
- * never waits for that file, and goes on without it.
+ * Keeps the furthest that this node has seen each cell commit, and in which cluster, so that it is still a witness after
+ * a restart. The node never waits for that file, and goes on without it.
  */
 public final class Sightings implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sightings.class);
     private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long SYNC_EVERY_MS = 1000;
+
+    /** In a line of release 0.3.0. The generation and the cluster's ID follow only once there is no going back to that. */
+    private static final int WORDS = 9;
 
     private final Path file;
     private final String cluster;
@@ -45,6 +49,7 @@ public final class Sightings implements AutoCloseable {
             new ScheduledThreadPoolExecutor(1, Threads.named("sightings"), new ThreadPoolExecutor.DiscardPolicy());
     private final AtomicBoolean due = new AtomicBoolean();
     private volatile long writtenNanos = System.nanoTime();
+    private volatile @Nullable String clusterId;
     private boolean unsynced;
     private boolean warned;
 
@@ -52,6 +57,7 @@ public final class Sightings implements AutoCloseable {
         this.file = file;
         cluster = Identity.of(founding, "").cluster();
         this.founding = founding;
+        clusterId = founding.clusterId();
         try {
             if (Files.exists(file)) {
                 Files.readAllLines(file, ISO_8859_1).forEach(this::recall);
@@ -69,11 +75,15 @@ public final class Sightings implements AutoCloseable {
      */
     private void recall(String line) {
         String[] words = line.split(" ", -1);
-        if (words.length == 9
+        boolean hasId = words.length == WORDS + 2;
+        if ((words.length == WORDS || (hasId && (clusterId == null || words[9].equals(clusterId))))
                 && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))
                 && (words[0].equals(cluster)
                         || descendsFrom(number(words[1]), (int) number(words[2]), number(words[3])))) {
-            keep(new Envelope.Commit((int) number(words[4]), number(words[5]), number(words[6]), number(words[7])));
+            long generation = hasId ? number(words[8]) : Recipient.UNKNOWN_GENERATION;
+            keep(new Envelope.Commit(
+                    (int) number(words[4]), number(words[5]), number(words[6]), number(words[7]), generation));
+            clusterId = hasId ? words[9] : clusterId;
         }
     }
 
@@ -89,8 +99,23 @@ public final class Sightings implements AutoCloseable {
         return furthest.get(cell);
     }
 
+    /** That of the founding, or else the one that this node has learnt. */
+    @Nullable
+    String clusterId() {
+        return clusterId;
+    }
+
+    void joinCluster(String id) {
+        clusterId = id;
+        writeSoon();
+    }
+
     void note(Envelope.Commit seen) {
         keep(seen);
+        writeSoon();
+    }
+
+    private void writeSoon() {
         if (!due.getAndSet(true)) {
             long pauseNanos = writtenNanos + LEAST_PAUSE_NANOS - System.nanoTime();
             Future<?> unused = writer.schedule(this::write, pauseNanos, TimeUnit.NANOSECONDS);
@@ -102,6 +127,8 @@ public final class Sightings implements AutoCloseable {
     }
 
     private String line(Envelope.Commit seen) {
+        String id = clusterId;
+        String identity = id == null ? "" : " " + hex(seen.generation()) + " " + id;
         return checked(LongStream.of(
                         founding.version(),
                         founding.resources().size(),
@@ -111,7 +138,7 @@ public final class Sightings implements AutoCloseable {
                         seen.index(),
                         seen.stamp())
                 .mapToObj(Sightings::hex)
-                .collect(Collectors.joining(" ", cluster + " ", "")));
+                .collect(Collectors.joining(" ", cluster + " ", identity)));
     }
 
     private synchronized void write() {

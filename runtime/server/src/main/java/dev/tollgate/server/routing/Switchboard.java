@@ -1,13 +1,17 @@
 package dev.tollgate.server.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.model.Cell;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.EventLoops;
@@ -24,6 +28,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +40,8 @@ public final class Switchboard implements Agent.Network {
 
     private final EventLoops loops;
     private final NodeConfig config;
-    private final Mesh<Envelope> mesh;
+    private final Mesh<Packet> mesh;
+    private final Addressing addressing;
     private final Sightings sightings;
     private final List<CellRoute> routes = new CopyOnWriteArrayList<>();
 
@@ -55,12 +61,18 @@ public final class Switchboard implements Agent.Network {
         this.sightings = sightings;
         this.config = config;
         peers = new Peers(config);
-        mesh = new Mesh<>(loops, tls, Envelope.class, (envelope, from) -> receive(envelope, from::send));
+        addressing = new Addressing(config, sightings, this::generationOf);
+        mesh = new Mesh<>(loops, tls, Packet.class, this::unpack);
         useCells(config.founding().cells());
     }
 
+    void use(ClusterConfig latest) {
+        addressing.learn(latest);
+        useCells(latest.cells());
+    }
+
     /** Cells are only added, unless the version that added one was lost with its author. */
-    synchronized void useCells(List<Cell> cells) {
+    private synchronized void useCells(List<Cell> cells) {
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
             if (index == routes.size()) {
@@ -73,6 +85,21 @@ public final class Switchboard implements Agent.Network {
 
     String nameOf(int cell) {
         return routes.get(cell).cellName;
+    }
+
+    /** As far as this node has seen that cell commit. */
+    public long generationOf(String cell) {
+        CellRoute route = routeTo(cell);
+        return route == null ? Recipient.UNKNOWN_GENERATION : route.generation();
+    }
+
+    private @Nullable CellRoute routeTo(@Nullable String cell) {
+        for (CellRoute route : routes) {
+            if (route.cellName.equals(cell)) {
+                return route;
+            }
+        }
+        return null;
     }
 
     private CellRoute route(int index, Cell cell) {
@@ -121,6 +148,7 @@ public final class Switchboard implements Agent.Network {
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {
+        addressing.follow(replica);
         desk = new ReplicaHandler(config.name(), cell, replica);
         Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell, HEAP_BYTES, false);
         witnessCall.start(
@@ -170,20 +198,25 @@ public final class Switchboard implements Agent.Network {
     }
 
     public void sendToSite(String site, Message.Probe probe) {
-        mesh.sendToAny(peers.agentsAt(site), new Envelope.Tell(probe));
+        tellAny(peers.agentsAt(site), NodeConfig.Peer::mesh, probe);
     }
 
     @Override
     public void sendToNode(String node, Message.Echo echo) {
         NodeConfig.Peer peer = peers.named(node);
         if (peer != null) {
-            mesh.expressTo(peer.mesh()).send(new Envelope.Tell(echo));
+            mesh.expressTo(peer.mesh()).send(addressing.to(peer, new Envelope.Tell(echo)));
         }
     }
 
     @Override
     public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
-        mesh.sendToAny(peers.agentsOverLinkTo(neighbour), new Envelope.Tell(crossing));
+        tellAny(peers.agentsOverLinkTo(neighbour), agent -> requireNonNull(agent.meshOverLink()), crossing);
+    }
+
+    private void tellAny(List<NodeConfig.Peer> agents, Function<NodeConfig.Peer, String> address, Message message) {
+        Envelope envelope = new Envelope.Tell(message);
+        mesh.sendToAny(agents, address, agent -> addressing.to(agent, envelope));
     }
 
     /** The other replicas and agents that have not lately reported that they can run the level. */
@@ -195,6 +228,11 @@ public final class Switchboard implements Agent.Network {
         return routes.stream().mapToLong(CellRoute::openCalls).sum();
     }
 
+    /** How many messages this node has dropped for that reason, since they were not for it. */
+    public long droppedMessages(Recipient.Mismatch reason) {
+        return addressing.dropped(reason);
+    }
+
     public long provenConnections() {
         return mesh.provenCount();
     }
@@ -202,6 +240,18 @@ public final class Switchboard implements Agent.Network {
     /** Answers every open request as unavailable. */
     public void abandonCalls() {
         routes.forEach(CellRoute::abandon);
+    }
+
+    /** The only way in from the mesh. */
+    private void unpack(Packet packet, Connection<Packet> from) {
+        if (addressing.accepts(packet)) {
+            receive(packet.envelope(), (answer, left) -> from.send(addressing.answer(packet, answer), left));
+            return;
+        }
+        Packet bounce = addressing.bounce(packet);
+        if (bounce != null) {
+            from.send(bounce);
+        }
     }
 
     private void receive(Envelope envelope, WayBack back) {
@@ -215,6 +265,11 @@ public final class Switchboard implements Agent.Network {
             routes.get(declined.cell()).declined(declined);
         } else if (envelope instanceof Envelope.Leads hint) {
             routes.get(hint.cell()).hinted(hint);
+        } else if (envelope instanceof Envelope.Bounced bounced) {
+            CellRoute route = routeTo(bounced.wanted().cell());
+            if (route != null) {
+                route.bounced(bounced.wanted().node());
+            }
         } else if (envelope instanceof Envelope.WhoLeads call && call.startingIn() != null) {
             if (call.startingIn() < routes.size()) {
                 back.send(routes.get(call.startingIn()).question());
@@ -242,11 +297,11 @@ public final class Switchboard implements Agent.Network {
             });
             return true;
         }
-        Connection<Envelope> connection = connectionTo(node);
-        return connection != null && connection.send(envelope);
+        NodeConfig.Peer peer = peers.named(node);
+        return peer != null && mesh.to(peer.mesh()).send(addressing.to(peer, envelope));
     }
 
-    private @Nullable Connection<Envelope> connectionTo(String node) {
+    private @Nullable Connection<Packet> connectionTo(String node) {
         NodeConfig.Peer peer = peers.named(node);
         return peer == null ? null : mesh.to(peer.mesh());
     }
@@ -282,12 +337,12 @@ public final class Switchboard implements Agent.Network {
         }
 
         @Override
-        public @Nullable Connection<Envelope> connectionTo(String name) {
+        public @Nullable Connection<Packet> connectionTo(String name) {
             return Switchboard.this.connectionTo(name);
         }
 
         @Override
-        public @Nullable Connection<Envelope> bulkConnectionTo(String name) {
+        public @Nullable Connection<Packet> bulkConnectionTo(String name) {
             NodeConfig.Peer peer = peers.named(name);
             return peer == null ? null : mesh.bulkTo(peer.mesh());
         }
@@ -295,6 +350,12 @@ public final class Switchboard implements Agent.Network {
         @Override
         public Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen, boolean recalled) {
             return new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, seen, null, HEAP_BYTES, recalled);
+        }
+
+        @Override
+        public @Nullable Packet address(String name, Envelope envelope) {
+            NodeConfig.Peer peer = peers.named(name);
+            return peer == null ? null : addressing.to(peer, envelope);
         }
 
         @Override

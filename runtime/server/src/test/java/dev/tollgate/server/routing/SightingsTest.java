@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SightingsTest {
-    private static final Envelope.Commit SEEN = new Envelope.Commit(2, 100_001, 57, -9);
+    private static final Envelope.Commit SEEN = new Envelope.Commit(2, 100_001, 57, -9, 0);
 
     @TempDir
     Path folder;
@@ -24,7 +24,7 @@ class SightingsTest {
     void theFurthestOutlastsARestartButIsNotHeldAgainstAnotherCluster() {
         try (Sightings before = open(10)) {
             before.note(SEEN);
-            before.note(new Envelope.Commit(2, 7, 900, 3));
+            before.note(new Envelope.Commit(2, 7, 900, 3, 0));
         }
 
         try (Sightings after = open(10);
@@ -60,16 +60,33 @@ class SightingsTest {
     @Test
     void norDoesALaterFoundingBringAnotherClustersSightingsBack() {
         try (Sightings before = open(10)) {
-            before.note(new Envelope.Commit(0, 1, 1, 1));
+            before.note(new Envelope.Commit(0, 1, 1, 1, 0));
             before.note(SEEN);
         }
         try (Sightings other = open(11)) {
-            other.note(new Envelope.Commit(0, 1, 2, 5));
+            other.note(new Envelope.Commit(0, 1, 2, 5, 0));
         }
 
         try (Sightings after = open(founding(11).amend(topology(12)))) {
-            assertThat(after.of(0)).isEqualTo(new Envelope.Commit(0, 1, 2, 5));
+            assertThat(after.of(0)).isEqualTo(new Envelope.Commit(0, 1, 2, 5, 0));
             assertThat(after.of(2)).isNull();
+        }
+    }
+
+    @Test
+    void anUpgradedNodeRemembersItsClusterAndEachCellsGeneration() {
+        Envelope.Commit seen = new Envelope.Commit(2, 7, 57, -9, -11);
+        try (Sightings before = open(10)) {
+            before.note(seen);
+            before.joinCluster("prod");
+        }
+
+        try (Sightings after = open(10);
+                Sightings twin = open(founding(10).withClusterId("twin"))) {
+            assertThat(after.of(2)).isEqualTo(seen);
+            assertThat(after.clusterId()).isEqualTo("prod");
+            assertThat(twin.of(2)).isNull();
+            assertThat(twin.clusterId()).isEqualTo("twin");
         }
     }
 

@@ -141,10 +141,10 @@ class WitnessCallTest {
     }
 
     @Test
-    void aSightingOfTheLastReleaseHasNoStamp() {
-        byte[] old = Binary.encode(Map.of("cell", 1, "term", 2, "index", 3));
+    void aSightingOfTheLastReleaseHasNoGeneration() {
+        byte[] old = Binary.encode(Map.of("cell", 1, "term", 2, "index", 3, "stamp", 4));
 
-        assertThat(Binary.decode(old, Envelope.Commit.class)).isEqualTo(new Envelope.Commit(1, 2, 3, 0));
+        assertThat(Binary.decode(old, Envelope.Commit.class)).isEqualTo(new Envelope.Commit(1, 2, 3, 4, 0));
     }
 
     private static Optional<OtherSites.Names> notOwn(String... sites) {

@@ -173,7 +173,13 @@ final class PlantedBugs {
             if (entry instanceof Entry.Amend amend && amend.charter().version() == 1_000_001) {
                 ClusterConfig next = amend.charter();
                 return new Entry.Amend(new ClusterConfig(
-                        2, next.topology(), next.cells(), next.resources(), next.featureLevel(), next.ownership()));
+                        2,
+                        next.topology(),
+                        next.cells(),
+                        next.resources(),
+                        next.featureLevel(),
+                        next.ownership(),
+                        next.clusterId()));
             }
             return entry;
         });
@@ -206,7 +212,8 @@ final class PlantedBugs {
                         config.cells(),
                         config.resources(),
                         config.featureLevel(),
-                        config.ownership()));
+                        config.ownership(),
+                        config.clusterId()));
             }
             return entry;
         });

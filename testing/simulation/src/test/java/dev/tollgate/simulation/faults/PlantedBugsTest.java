@@ -18,6 +18,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.AnsweredOnce;
@@ -135,7 +136,19 @@ class PlantedBugsTest {
                         status.bounds(),
                         status.formerReserved(),
                         status.hears(),
-                        status.day())));
+                        status.day(),
+                        status.cellCount())));
+    }
+
+    @Test
+    void aNodeThatTakesMessagesForOthers() {
+        Tampering takingAll = new Tampering() {
+            @Override
+            public boolean accepts(Recipient to, Recipient receiver) {
+                return true;
+            }
+        };
+        assertCaughtIn(Simulation::misdelivering, EveryQueryEnds.class, takingAll);
     }
 
     @Test

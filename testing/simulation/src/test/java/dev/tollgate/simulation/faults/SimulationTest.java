@@ -44,6 +44,17 @@ class SimulationTest {
         assertThat(shrinks).isPositive();
     }
 
+    @Test
+    void seedsWhoseMessagesReachWrongNodesKeepEveryPromise() {
+        long dropped = 0;
+        for (long seed = 1; seed <= 60; seed++) {
+            Simulation simulation = Simulation.misdelivering(seed);
+            simulation.run(null);
+            dropped += simulation.straysDropped();
+        }
+        assertThat(dropped).isGreaterThan(1000);
+    }
+
     /** In this seed, the last claims for whole resources look like a burst. */
     @Test
     void aBurstRaisesNoPriceOfAnUnusedResource() {

@@ -20,6 +20,11 @@ public record AddedCells(List<ClusterConfig> foundings, List<String> fencedCells
 
     /** Takes up the answer to {@code cell add}. A cell that is known already keeps its founding. */
     public AddedCells joining(ClusterConfig known, TopologyView answer) {
+        if (known.clusterId() != null && !known.clusterId().equals(answer.clusterId())) {
+            throw new InvalidInputException(
+                    "--join",
+                    "is not of the cluster " + known.clusterId() + ". Give the file that its 'cell add' wrote.");
+        }
         List<String> names = answer.cells().stream().map(Cell::name).toList();
         if (names.size() < known.cells().size()
                 || !names.subList(0, known.cells().size())

@@ -7,6 +7,8 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.ReplayOnly;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +36,16 @@ public record Founding(@Nullable Integer cells, @Nullable Integer replicas, Map<
         });
     }
 
+    /** Each call founds another cluster, with an ID of its own. */
     public ClusterConfig charter(Topology topology) {
         ReplayOnly.refuseDeadlines(topology);
         ClusterConfig usual = ClusterConfig.found(
                 topology,
                 cells == null ? CellLayout.byRegion(topology, replicas) : CellLayout.of(topology, cells, replicas));
         checkNames(usual);
-        return new ReplicaSites(replicaSites).applyTo(usual);
+        return new ReplicaSites(replicaSites)
+                .applyTo(usual)
+                .withClusterId(HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
     }
 
     /** Refuses what the logs of a cluster with this charter would contradict. */

@@ -31,7 +31,8 @@ public record ReplicaSites(Map<String, List<String>> byCell) {
                 cells,
                 config.resources(),
                 config.featureLevel(),
-                config.ownership());
+                config.ownership(),
+                config.clusterId());
     }
 
     /** Refuses a change that could lose records. */

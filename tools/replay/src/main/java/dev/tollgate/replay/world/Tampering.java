@@ -4,11 +4,17 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Recipient;
 import java.util.List;
 
 /** Where a bug can be planted, to show that an invariant catches it. Watchers never see the planting. */
 public interface Tampering {
     Tampering NONE = new Tampering() {};
+
+    /** Whether a node takes a message with that address. */
+    default boolean accepts(Recipient to, Recipient receiver) {
+        return to.mismatchWith(receiver) == null;
+    }
 
     /** What a leader takes in when that message reaches it. */
     default List<Message> heard(Message message) {

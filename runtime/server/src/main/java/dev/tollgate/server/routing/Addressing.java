@@ -1,0 +1,147 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.model.Capability;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Recipient;
+import dev.tollgate.model.Recipient.Mismatch;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.NodeConfig;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Addresses every packet that this node sends, and checks every one that it gets. Any thread may call it. */
+final class Addressing {
+    private static final long WARN_EVERY_MS = 60_000;
+    private static final Logger LOG = LoggerFactory.getLogger(Addressing.class);
+
+    private final NodeConfig self;
+    private final Sightings sightings;
+    private final ToLongFunction<String> generationOfCell;
+    private final Map<Mismatch, Long> dropped = new ConcurrentHashMap<>();
+    private final AtomicLong warnAgainAtMs = new AtomicLong(Long.MIN_VALUE);
+    private volatile boolean addressRequired;
+    private volatile @Nullable LocalReplica replica;
+
+    Addressing(NodeConfig self, Sightings sightings, ToLongFunction<String> generationOfCell) {
+        this.self = self;
+        this.sightings = sightings;
+        this.generationOfCell = generationOfCell;
+        learn(self.founding());
+    }
+
+    /** The replica's log then says which generation this node is, and may be the first to tell of a new level. */
+    void follow(LocalReplica local) {
+        replica = local;
+    }
+
+    /** An upgraded cluster gets its ID as its level rises, so its nodes' files have neither. */
+    void learn(ClusterConfig config) {
+        if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
+            addressRequired = true;
+        }
+        if (config.clusterId() != null && sightings.clusterId() == null) {
+            sightings.joinCluster(config.clusterId());
+        }
+    }
+
+    Packet to(NodeConfig.Peer peer, Envelope envelope) {
+        String cell = peer.cell();
+        return new Packet(
+                peer.role() == NodeConfig.Role.REPLICA && cell != null
+                        ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
+                        : Recipient.atSite(cluster(), peer.name(), peer.site()),
+                self.name(),
+                envelope);
+    }
+
+    /** A node of release 0.3.0 gives no name to answer to. */
+    Packet answer(Packet asked, Envelope envelope) {
+        Packet.Header header = asked.header();
+        return header == null
+                ? new Packet(null, envelope)
+                : new Packet(Recipient.caller(cluster(), header.from()), self.name(), envelope);
+    }
+
+    /** Tells the sender of a dropped packet to look elsewhere. Null if it could not read that, or has sent one itself. */
+    @Nullable
+    Packet bounce(Packet stray) {
+        Packet.Header header = stray.header();
+        return header == null || stray.envelope() instanceof Envelope.Bounced
+                ? null
+                : new Packet(
+                        Recipient.caller(header.to().cluster(), header.from()),
+                        self.name(),
+                        new Envelope.Bounced(header.to()));
+    }
+
+    /** Whether the packet is for this node. One that is not is counted. */
+    boolean accepts(Packet packet) {
+        Mismatch mismatch = mismatchOf(packet);
+        if (mismatch != null) {
+            dropped.merge(mismatch, 1L, Long::sum);
+            warn(packet, mismatch);
+        }
+        return mismatch == null;
+    }
+
+    long dropped(Mismatch reason) {
+        return dropped.getOrDefault(reason, 0L);
+    }
+
+    private @Nullable Mismatch mismatchOf(Packet packet) {
+        Recipient here = here();
+        Packet.Header header = packet.header();
+        if (header == null) {
+            return addressRequired || here.cluster() != null ? Mismatch.UNADDRESSED : null;
+        }
+        Mismatch mismatch = header.to().mismatchWith(here);
+        // A cell that was founded anew on empty disks must still hear that its own cluster remembers another log. And
+        // after an override, this question is how a node learns the new generation.
+        boolean mayBeOwnCluster = here.cluster() == null || header.to().cluster() != null;
+        return mismatch == Mismatch.GENERATION && mayBeOwnCluster && packet.envelope() instanceof Envelope.WhoLeads
+                ? null
+                : mismatch;
+    }
+
+    private Recipient here() {
+        LocalReplica local = replica;
+        long generation = local == null ? Recipient.UNKNOWN_GENERATION : local.generation();
+        return self.role() == NodeConfig.Role.REPLICA
+                ? new Recipient(cluster(), self.name(), null, self.cell(), generation)
+                : Recipient.atSite(cluster(), self.name(), self.site());
+    }
+
+    private @Nullable String cluster() {
+        LocalReplica local = replica;
+        ClusterConfig logged = local == null ? null : local.config();
+        if (logged != null) {
+            learn(logged);
+        }
+        return sightings.clusterId();
+    }
+
+    private void warn(Packet packet, Mismatch mismatch) {
+        long now = Monotonic.millis();
+        long due = warnAgainAtMs.get();
+        if (now < due || !warnAgainAtMs.compareAndSet(due, now + WARN_EVERY_MS)) {
+            return;
+        }
+        Packet.Header header = packet.header();
+        if (header == null) {
+            LOG.warn("Dropped a message from a node of an older release, which this cluster has left. Upgrade it.");
+        } else {
+            LOG.warn(
+                    "Dropped a message from {} ({} differs): it is for {}, and this is {}. Give that node its current"
+                            + " configuration, or stop it.",
+                    header.from(),
+                    mismatch,
+                    header.to(),
+                    here());
+        }
+    }
+}

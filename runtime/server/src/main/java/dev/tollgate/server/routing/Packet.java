@@ -1,0 +1,77 @@
+package dev.tollgate.server.routing;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import dev.tollgate.model.Recipient;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An envelope with its address: all that replicas and agents send over the mesh. Release 0.3.0 reads bare envelopes and
+ * skips fields that it does not know, so on the wire the address is one more field of the envelope, the first.
+ *
+ * @param header null from release 0.3.0
+ */
+@JsonSerialize(using = Packet.Writer.class)
+@JsonDeserialize(using = Packet.Reader.class)
+public record Packet(@Nullable Header header, Envelope envelope) {
+    private static final String HEADER = "header";
+
+    /** Any answer is addressed to the node named {@code from}. */
+    public record Header(Recipient to, String from) {}
+
+    public Packet(Recipient to, String from, Envelope envelope) {
+        this(new Header(to, from), envelope);
+    }
+
+    static final class Writer extends JsonSerializer<Packet> {
+        @Override
+        public void serialize(Packet packet, JsonGenerator out, SerializerProvider provider) throws IOException {
+            Header header = packet.header;
+            provider.defaultSerializeValue(
+                    packet.envelope, header == null ? out : new HeaderFirst(out, header, provider));
+        }
+    }
+
+    /** Puts the header at the start of the first object that is written through it. */
+    private static final class HeaderFirst extends JsonGeneratorDelegate {
+        private final Header header;
+        private final SerializerProvider provider;
+        private boolean written;
+
+        HeaderFirst(JsonGenerator out, Header header, SerializerProvider provider) {
+            super(out, false);
+            this.header = header;
+            this.provider = provider;
+        }
+
+        @Override
+        public void writeStartObject(Object value) throws IOException {
+            delegate.writeStartObject(value);
+            if (!written) {
+                written = true;
+                provider.defaultSerializeField(HEADER, header, delegate);
+            }
+        }
+    }
+
+    static final class Reader extends JsonDeserializer<Packet> {
+        @Override
+        public Packet deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            Header header = null;
+            if (HEADER.equals(in.nextFieldName())) {
+                in.nextToken();
+                header = context.readValue(in, Header.class);
+                in.nextToken();
+            }
+            return new Packet(header, context.readValue(in, Envelope.class));
+        }
+    }
+}

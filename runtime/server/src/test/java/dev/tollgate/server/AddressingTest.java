@@ -1,0 +1,148 @@
+package dev.tollgate.server;
+
+import static dev.tollgate.server.Calls.query;
+import static dev.tollgate.server.Nodes.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Recipient;
+import dev.tollgate.replica.store.Position;
+import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.routing.Packet;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node does with each kind of address. The test writes the packets, and the replica is scripted. */
+@Timeout(60)
+class AddressingTest {
+    private static final long GENERATION = 7;
+    private static final ClusterConfig PROD = Nodes.TWO_CELLS.withClusterId("prod");
+    private static final Recipient EU = Recipient.replica("prod", "eu", "eu", GENERATION);
+
+    private final ScriptedReplica leader = new ScriptedReplica("eu");
+    private final EventLoops loops = new EventLoops();
+    private final BlockingQueue<Packet> answers = new LinkedBlockingQueue<>();
+    private final Mesh<Packet> mesh = new Mesh<>(loops, null, Packet.class, (packet, from) -> answers.add(packet));
+
+    @TempDir
+    Path folder;
+
+    private Nodes nodes;
+
+    @AfterEach
+    void stop() {
+        nodes.close();
+        loops.close();
+    }
+
+    @Test
+    void aPacketForAnotherClusterNodeOrGenerationIsDroppedCountedAndBounced() throws Exception {
+        start(PROD);
+        List<Recipient> others = List.of(
+                Recipient.replica("twin", "eu", "eu", GENERATION),
+                Recipient.replica("prod", "us", "us", GENERATION),
+                Recipient.atSite("prod", "eu", "fra"),
+                Recipient.replica("prod", "eu", "eu", GENERATION + 1));
+
+        for (Recipient other : others) {
+            send(other, echo(1));
+            send(other, new Envelope.Ask(0, 1, new Request.Renew("q@fra"), null, null, FeatureLevel.LATEST));
+            assertThat(List.of(answers.take(), answers.take()))
+                    .containsOnly(
+                            new Packet(Recipient.caller(other.cluster(), "test"), "eu", new Envelope.Bounced(other)));
+        }
+        send(EU, echo(2));
+
+        assertThat(new Envelope.Tell(leader.messages.take())).isEqualTo(echo(2));
+        assertThat(leader.requests).hasValue(0);
+        assertThat(metrics())
+                .contains(
+                        dropped("cluster", 2), dropped("node", 4), dropped("generation", 2), dropped("unaddressed", 0));
+    }
+
+    @Test
+    void anUnaddressedMessageIsHeardOnlyUntilTheLevelRises() throws Exception {
+        start(Nodes.TWO_CELLS.foundedAt(FeatureLevel.TWO));
+        sendBare(echo(1));
+        assertThat(new Envelope.Tell(leader.messages.take())).isEqualTo(echo(1));
+
+        leader.config = Nodes.TWO_CELLS;
+        sendBare(echo(2));
+        send(EU, echo(3));
+
+        assertThat(new Envelope.Tell(leader.messages.take())).isEqualTo(echo(3));
+        assertThat(metrics()).contains(dropped("unaddressed", 1));
+    }
+
+    @Test
+    void onlyItsOwnClustersMemoryOfAnotherGenerationIsHeldAgainstACell() throws Exception {
+        start(PROD);
+
+        send(Recipient.replica("twin", "eu", "eu", GENERATION + 1), seen(1));
+        send(Recipient.replica(null, "eu", "eu", GENERATION + 1), seen(2));
+        send(Recipient.replica("prod", "eu", "eu", GENERATION + 1), seen(3));
+
+        assertThat(leader.witnessed.take()).isEqualTo(new Position(1, 3));
+    }
+
+    @Test
+    void aNodeFollowsItsCellIntoTheNewGenerationThatAnOverrideBegins() throws Exception {
+        start(PROD);
+        nodes.start(leader, "agent");
+        Calls agent = new Calls(nodes.url("agent"));
+        leader.committed = new Position(3, 50);
+        await(() -> agent.put("/v1/queries/before@fra", query("")).status() == 200);
+
+        nodes.stop("eu");
+        leader.generation = GENERATION + 1;
+        leader.committed = new Position(100_000, 2);
+        leader.answers = request -> request instanceof Request.Sync ? new Answer.Synced(1, PROD, List.of()) : null;
+        nodes.start(leader, "eu");
+
+        await(() -> agent.put("/v1/queries/after@fra", query("")).status() == 200);
+    }
+
+    private void start(ClusterConfig founding) throws IOException {
+        leader.generation = GENERATION;
+        nodes = new Nodes(folder, founding).replica("eu", "fra", "eu").agent("agent", "fra");
+        nodes.start(leader, "eu");
+    }
+
+    private void send(Recipient to, Envelope envelope) {
+        mesh.to(nodes.peer("eu").mesh()).send(new Packet(to, "test", envelope));
+    }
+
+    private void sendBare(Envelope envelope) {
+        mesh.to(nodes.peer("eu").mesh()).send(new Packet(null, envelope));
+    }
+
+    private static Envelope echo(long nonce) {
+        return new Envelope.Tell(new Message.Echo(1, nonce, "fra", "fra", 0));
+    }
+
+    private static Envelope seen(long index) {
+        Envelope.Commit commit = new Envelope.Commit(0, 1, index, 5, GENERATION + 1);
+        return new Envelope.WhoLeads("test", FeatureLevel.LATEST, commit, null, 1, false);
+    }
+
+    private String metrics() {
+        return new Calls(nodes.url("eu")).get("/metrics").text();
+    }
+
+    private static String dropped(String reason, int count) {
+        return "tollgate_dropped_messages_total{reason=\"" + reason + "\"} " + count + ".0";
+    }
+}
