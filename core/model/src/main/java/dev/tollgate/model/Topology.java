@@ -2,6 +2,7 @@ package dev.tollgate.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param admissionUsd what admitting a query of value 1 is worth in dollars, or null to leave that to the prices
  */
+@JsonIgnoreProperties("version") // That of a SavedTopology.
 public record Topology(
         List<Site> sites,
         List<Link> links,

@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import com.fasterxml.jackson.annotation.JsonGetter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ public record TopologyView(
                 config.featureLevel(),
                 config.ownership(),
                 config.clusterId());
+    }
+
+    /** It is written with its version, so that whoever cuts it out to edit it takes that along. */
+    @JsonGetter("topology")
+    public SavedTopology saved() {
+        return new SavedTopology(version, topology);
     }
 
     public ClusterConfig charter() {

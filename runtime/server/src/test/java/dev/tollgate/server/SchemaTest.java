@@ -2,6 +2,7 @@ package dev.tollgate.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -87,7 +88,9 @@ class SchemaTest {
             }
             for (BeanPropertyDefinition property : bean.findProperties()) {
                 JsonNode described = schema.path("properties").path(property.getName());
-                if (described.isMissingNode()) {
+                if (property.getAccessor().hasAnnotation(JsonUnwrapped.class)) {
+                    compare(property.getPrimaryType(), schema, missing);
+                } else if (described.isMissingNode()) {
                     missing.add(raw.getSimpleName() + "." + property.getName());
                 } else {
                     compare(property.getPrimaryType(), described, missing);

@@ -56,13 +56,17 @@ final class CellCommand {
 
         /** Null in a dry run. */
         @Nullable
-        TopologyView give(String cell, boolean create, @Nullable Topology edited) throws IOException {
+        TopologyView give(String cell, boolean create, @Nullable EditedTopology file) throws IOException {
             Require.name("CELL", cell);
+            Topology edited = file == null ? null : file.topology();
             try (TollgateClient client = connect()) {
                 TopologyView view = await(client.topology());
                 Assignment assignment = assignment(new Estate(view.charter()), create, edited);
                 ClusterConfig next = view.amendment().assign(cell, assignment);
                 if (!next.topology().equals(view.topology())) {
+                    if (file != null) {
+                        file.requireSavedAt(view.version());
+                    }
                     out().lines(TopologyPreview.changes(view, next));
                 } else if (edited != null
                         && !view.amendment().edit(edited).topology().equals(view.topology())) {
@@ -165,7 +169,7 @@ final class CellCommand {
                 throw new InvalidInputException(
                         "--out", "is required. The new cell's replicas are founded on that file.");
             }
-            TopologyView answer = give(name, true, topology == null ? null : Documents.read(topology, Topology.class));
+            TopologyView answer = give(name, true, topology == null ? null : EditedTopology.read(topology));
             if (answer != null && file != null) {
                 Documents.write(file, answer);
                 out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");

@@ -28,7 +28,10 @@ final class TopologyCommand {
 
     @Command(name = "show", description = "Shows the topology in force, how full it is, and what is still draining.")
     static final class Show extends ClientCommand {
-        @Option(names = "--out", paramLabel = "FILE", description = "Also saves it as a file to edit and apply.")
+        @Option(
+                names = "--out",
+                paramLabel = "FILE",
+                description = "Also saves it, with its version, to edit and apply.")
         @Nullable
         Path file;
 
@@ -43,7 +46,7 @@ final class TopologyCommand {
                     complain("the first cell does not answer, so a later version may exist.");
                 }
                 if (file != null) {
-                    Documents.write(file, view.topology());
+                    Documents.write(file, view.saved());
                 }
                 print(json, view, TopologyListing.of(view, new Occupancy(await(client.capacity()))));
                 return 0;
@@ -63,7 +66,11 @@ final class TopologyCommand {
         @Option(names = "--dry-run", description = "Only shows the changes.")
         boolean dryRun;
 
-        @Option(names = "--base-version", paramLabel = "N", description = "Refuses unless this version is in force.")
+        @Option(
+                names = "--base-version",
+                paramLabel = "N",
+                description =
+                        "Refuses unless this version is in force. Default: the version in the file, if it has one.")
         @Nullable
         Long baseVersion;
 
@@ -75,7 +82,8 @@ final class TopologyCommand {
 
         @Override
         int execute() throws IOException, InterruptedException {
-            Topology edited = Documents.read(file, Topology.class);
+            EditedTopology read = EditedTopology.read(file);
+            Topology edited = read.topology();
             try (TollgateClient client = connect()) {
                 TopologyView view = await(client.topology());
                 ClusterConfig next = view.amendment().edit(edited);
@@ -85,7 +93,7 @@ final class TopologyCommand {
                         put(client, edited, view); // An earlier try may have ended before every cell had it.
                     }
                 } else {
-                    requireBase(view.version());
+                    requireBase(read, view.version());
                     out().lines(TopologyPreview.of(view, next, new Occupancy(await(client.capacity()))));
                     if (!dryRun) {
                         out().lines(List.of("", "Version " + put(client, edited, view) + " is in force."));
@@ -107,8 +115,10 @@ final class TopologyCommand {
             return amended.version();
         }
 
-        private void requireBase(long inForce) {
-            if (baseVersion != null && baseVersion != inForce) {
+        private void requireBase(EditedTopology edited, long inForce) {
+            if (baseVersion == null) {
+                edited.requireSavedAt(inForce);
+            } else if (baseVersion != inForce) {
                 throw new InvalidInputException(
                         "--base-version",
                         "is " + baseVersion + ", but version " + inForce

@@ -21,6 +21,7 @@ import dev.tollgate.testbed.load.LoadOptions;
 import dev.tollgate.testbed.load.LoadReport;
 import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -54,10 +55,29 @@ class TopologyIT {
                 tollgate("up", "--topology", "edited.json").expect(0);
                 assertThat(tollgate("status", atRetired.id()).expect(0)).contains("was admitted at d");
                 assertThat(show()).contains("Version 6.").containsPattern("d +east +east +retired");
+                refuseAStaleFile();
             } finally {
                 cluster.killAll();
             }
         }
+    }
+
+    private void refuseAStaleFile() throws Exception {
+        tollgate("topology", "show", "--out", "first.json").expect(0);
+        String saved = Files.readString(folder.resolve("first.json"));
+        Files.writeString(folder.resolve("first.json"), saved.replaceFirst("\\{", "{\"admission_usd\": 3,"));
+        Files.writeString(folder.resolve("second.json"), saved.replaceFirst("\\{", "{\"admission_usd\": 5,"));
+        assertThat(tollgate("topology", "apply", "first.json").expect(0)).contains("Version 7 is in force.");
+        assertThat(tollgate("topology", "apply", "first.json").expect(0)).contains("is this topology already");
+
+        String stale = "is 6 in second.json, but version 7 is in force";
+        assertThat(tollgate("topology", "apply", "second.json").expect(2)).contains(stale);
+        assertThat(tollgate("cell", "add", "south", "--sites", "c", "--topology", "second.json")
+                        .expect(2))
+                .contains(stale);
+        assertThat(tollgate("topology", "apply", "second.json", "--base-version", 7)
+                        .expect(0))
+                .contains("Version 8 is in force.");
     }
 
     private Decision changeUnderLoad(LocalCluster cluster, BlockingClient client) throws Exception {

@@ -9,6 +9,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.SavedTopology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
@@ -36,7 +37,7 @@ final class CellEndpoints {
                                 Authenticator.Access.ADMIN,
                                 Limits.LARGE_BODY_BYTES,
                                 this::assign)
-                        .taking("base_version"));
+                        .taking(BaseVersion.PARAMETER));
     }
 
     private void home(HttpExchange exchange) {
@@ -69,22 +70,35 @@ final class CellEndpoints {
     }
 
     private void assign(HttpExchange exchange) {
-        long base = exchange.count("base_version", -1);
+        BaseVersion inQuery = BaseVersion.inQueryOf(exchange);
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
                 CompletableFuture.supplyAsync(
                                 () -> Documents.parse(exchange.body(), Assignment.class), EstateEndpoints.PARSER)
                         .thenCombine(cluster.refresh(), (assignment, synced) -> assignment)
                         .thenComposeAsync(
-                                assignment -> assign(exchange.variable(), assignment, base, deadline),
+                                assignment -> assign(
+                                        exchange.variable(),
+                                        assignment,
+                                        baseOf(assignment, exchange, inQuery),
+                                        deadline),
                                 EstateEndpoints.PARSER),
                 response -> response);
     }
 
-    private CompletableFuture<Response> assign(String cell, Assignment assignment, long base, Deadline deadline) {
+    private static BaseVersion baseOf(Assignment assignment, HttpExchange exchange, BaseVersion inQuery) {
+        return assignment.topology() == null
+                ? inQuery
+                : inQuery.or(
+                        "topology.version",
+                        () -> Documents.parse(exchange.body(), SavedTopology.AssignedBase.class)
+                                .version());
+    }
 
+    private CompletableFuture<Response> assign(
+            String cell, Assignment assignment, BaseVersion base, Deadline deadline) {
         ClusterConfig config = cluster.estate().charter();
-        long version = base >= 0 ? base : config.version();
+        long version = Objects.requireNonNullElse(base.version(), config.version());
         // A new cell starts only after this, and may not have by the time of a repeat.
         boolean givesToExisting = cluster.estate().cellIndex(cell) != Estate.NONE
                 && !new Amendment(config, cluster.fencedCells())

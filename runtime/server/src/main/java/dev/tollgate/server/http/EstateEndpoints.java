@@ -10,8 +10,8 @@ import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.SavedTopology;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.server.routing.ClusterRouter;
@@ -50,7 +50,7 @@ final class EstateEndpoints {
                         .taking("cell", "from", "to", "by", "limit", "cursor"),
                 new Endpoint("GET", "/v1/topology", Authenticator.Access.ANY_TOKEN, 0, this::topology),
                 new Endpoint("PUT", "/v1/topology", Authenticator.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
-                        .taking("base_version"),
+                        .taking(BaseVersion.PARAMETER),
                 new Endpoint(
                         "POST", "/v1/cells/{name}/fence", Authenticator.Access.ADMIN, Limits.QUERY_BYTES, this::fence));
     }
@@ -85,9 +85,7 @@ final class EstateEndpoints {
             throw new InvalidInputException("limit", "is 0. Give 1 or more.");
         }
         String cursor = exchange.text("cursor");
-        // A leader of the last release would answer a cursor with the whole report again.
-        boolean paged = cursor != null
-                || (exchange.text("limit") != null && cluster.estate().hasLevel(FeatureLevel.TWO));
+        boolean paged = cursor != null || exchange.text("limit") != null;
         var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
         read(exchange, range);
     }
@@ -135,17 +133,29 @@ final class EstateEndpoints {
     }
 
     private void amend(HttpExchange exchange) {
-        long base = exchange.count("base_version", -1);
+        BaseVersion inQuery = BaseVersion.inQueryOf(exchange);
         Deadline deadline = exchange.deadline();
+        byte[] body = exchange.body();
         exchange.respondWith(
-                CompletableFuture.supplyAsync(() -> Documents.parse(exchange.body(), Topology.class), PARSER)
-                        .thenCompose(edited -> cluster.askFirstCell(new Request.Sync(), deadline)
-                                .thenComposeAsync(before -> amend(before, edited, base, deadline), PARSER)),
+                CompletableFuture.supplyAsync(() -> Edit.parse(body, inQuery), PARSER)
+                        .thenCompose(edit -> cluster.askFirstCell(new Request.Sync(), deadline)
+                                .thenComposeAsync(before -> amend(before, edit.topology, edit.base, deadline), PARSER)),
                 response -> response);
     }
 
+    private record Edit(Topology topology, BaseVersion base) {
+        static Edit parse(byte[] body, BaseVersion inQuery) {
+            return new Edit(
+                    Documents.parse(body, Topology.class),
+                    inQuery.or(
+                            "version",
+                            () -> Documents.parse(body, SavedTopology.Base.class)
+                                    .version()));
+        }
+    }
+
     /** Putting the topology that is already in force changes nothing, so a repeat after a lost answer is harmless. */
-    private CompletableFuture<Response> amend(Answer before, Topology edited, long base, Deadline deadline) {
+    private CompletableFuture<Response> amend(Answer before, Topology edited, BaseVersion base, Deadline deadline) {
         if (!(before instanceof Answer.Synced synced)) {
             return CompletableFuture.completedFuture(Response.of(before));
         }
@@ -153,12 +163,7 @@ final class EstateEndpoints {
         if (new Amendment(config, synced.fencedCells()).edit(edited).topology().equals(config.topology())) {
             return onceSpread(synced, deadline);
         }
-        if (base >= 0 && base != config.version()) {
-            throw new HttpRefusal(
-                    409,
-                    "base_version",
-                    "is " + base + ", but version " + config.version() + " is in force. Read it, and edit that.");
-        }
+        base.require(config.version());
         return cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline)
                 .thenCompose(answer -> answer instanceof Answer.Invalid
                         ? explain(answer, config.version(), edited, deadline)
@@ -181,7 +186,7 @@ final class EstateEndpoints {
                 .thenCompose(now ->
                         now instanceof Answer.Synced synced && synced.charter().version() == base
                                 ? CompletableFuture.completedFuture(Response.of(refusal))
-                                : amend(now, edited, base, deadline));
+                                : amend(now, edited, new BaseVersion(BaseVersion.PARAMETER, base), deadline));
     }
 
     private void fence(HttpExchange exchange) {
