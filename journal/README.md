@@ -9,6 +9,9 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 
 - [Prices that follow demand](prices.md)
 - [The first prices](first-prices.md)
+- [Floors, and a place on spare](floors.md)
+- [Baselines for deadlines](deadline-baselines.md)
+- [Bringing deadlines on to the released code](deadlines-port.md)
 - [Bursts](bursts.md)
 - [Prices after a spell of high values](slumps.md)
 - [Herding](herding.md)

@@ -39,6 +39,15 @@ class TrueFiguresTest {
     }
 
     @Test
+    void analysesThatCountOnlyFullSpeedRefuseDeadlines() throws IOException {
+        write("{name: etl, default_deadline: 2}", 3, index -> line(index, 20 * index, TRANSFER));
+        assertThat(onTrace("replay")).isZero();
+        assertThat(onTrace("replay", "--report=" + folder.resolve("timed.html"))).isEqualTo(2);
+        assertThat(onTrace("what-if", "--max-cores=etl=600")).isEqualTo(2);
+        assertThat(onTrace("bound")).isEqualTo(2);
+    }
+
+    @Test
     void anUnlistedTenantDoesNotEscapeTheLimitsOfTheOthers() throws IOException {
         write("{name: '*', max_cores: 5, max_query_usd: 0.5}", 3, index -> line(index, 20 * index, TRANSFER));
         assertThat(whatIf("--max-cores=etl=600").at("/runs/0/summary/admitted").asInt())

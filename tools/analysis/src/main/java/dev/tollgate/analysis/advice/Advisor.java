@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.advice;
 
+import dev.tollgate.replay.Replay;
 import dev.tollgate.analysis.advice.Selection.Chosen;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
@@ -66,6 +67,7 @@ public final class Advisor {
     }
 
     public Advice advise() {
+Replay.refuseDeadlines(trace, Estate.of(topology));
         Map<String, Dataset> datasets = Dataset.readBy(trace, catalog, diskGb);
         if (datasets.isEmpty()) {
             throw new InvalidInputException(

@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.bound;
 
+import dev.tollgate.replay.Replay;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
@@ -60,7 +61,8 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
     }
 
     public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
-        List<TraceLine> trace = untilReplaced(
+        Replay.refuseDeadlines(offers, estate);
+List<TraceLine> trace = untilReplaced(
                 offers.stream().map(line -> withTenantsWait(line, estate)).toList());
         Bids maker = new Bids(estate, delayS);
         Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);

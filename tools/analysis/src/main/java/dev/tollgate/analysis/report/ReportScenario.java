@@ -115,7 +115,8 @@ public record ReportScenario(
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
         Estate estate = Estate.of(topology);
         double endS = trace.get(trace.size() - 1).atS();
-        Iterable<TraceLine> lines = () -> trace.stream()
+        Replay.refuseDeadlines(trace, estate);
+Iterable<TraceLine> lines = () -> trace.stream()
                 .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
                 .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
                 .iterator();
