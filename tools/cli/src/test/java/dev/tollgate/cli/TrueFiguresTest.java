@@ -42,7 +42,8 @@ class TrueFiguresTest {
     void analysesThatCountOnlyFullSpeedRefuseDeadlines() throws IOException {
         write("{name: etl, default_deadline: 2}", 3, index -> line(index, 20 * index, TRANSFER));
         assertThat(onTrace("replay")).isZero();
-        assertThat(onTrace("replay", "--report=" + folder.resolve("timed.html"))).isEqualTo(2);
+        assertThat(onTrace("replay", "--report=" + folder.resolve("timed.html")))
+                .isEqualTo(2);
         assertThat(onTrace("what-if", "--max-cores=etl=600")).isEqualTo(2);
         assertThat(onTrace("bound")).isEqualTo(2);
     }

@@ -1,6 +1,5 @@
 package dev.tollgate.analysis.advice;
 
-import dev.tollgate.replay.Replay;
 import dev.tollgate.analysis.advice.Selection.Chosen;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
@@ -8,6 +7,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +67,7 @@ public final class Advisor {
     }
 
     public Advice advise() {
-Replay.refuseDeadlines(trace, Estate.of(topology));
+        Replay.refuseDeadlines(trace, Estate.of(topology));
         Map<String, Dataset> datasets = Dataset.readBy(trace, catalog, diskGb);
         if (datasets.isEmpty()) {
             throw new InvalidInputException(

@@ -1,12 +1,12 @@
 package dev.tollgate.analysis.bound;
 
-import dev.tollgate.replay.Replay;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.Replay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,7 +62,7 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
 
     public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
         Replay.refuseDeadlines(offers, estate);
-List<TraceLine> trace = untilReplaced(
+        List<TraceLine> trace = untilReplaced(
                 offers.stream().map(line -> withTenantsWait(line, estate)).toList());
         Bids maker = new Bids(estate, delayS);
         Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);

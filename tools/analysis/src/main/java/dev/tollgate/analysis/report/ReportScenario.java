@@ -116,7 +116,7 @@ public record ReportScenario(
         Estate estate = Estate.of(topology);
         double endS = trace.get(trace.size() - 1).atS();
         Replay.refuseDeadlines(trace, estate);
-Iterable<TraceLine> lines = () -> trace.stream()
+        Iterable<TraceLine> lines = () -> trace.stream()
                 .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
                 .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
                 .iterator();
