@@ -10,9 +10,6 @@ import java.util.Map;
 
 /** Counts each type of record that a ledger has applied. One that was lost on its way, or refused, tested little. */
 final class RecordCounts implements Watcher {
-    private record Position(int cell, long epoch, long seq) {}
-
-    private final Map<Position, Batch> proposed = new HashMap<>();
     private final Map<String, Long> counts;
 
     RecordCounts(Map<String, Long> counts) {
@@ -24,16 +21,7 @@ final class RecordCounts implements Watcher {
     }
 
     @Override
-    public void proposed(LeaderProcess leader, Batch batch) {
-        proposed.put(new Position(leader.cell(), batch.epoch(), batch.seq()), batch);
-    }
-
-    @Override
-    public void committed(int cell, Applied applied) {
-        Batch batch = proposed.remove(new Position(cell, applied.epoch(), applied.seq()));
-        if (batch == null || batch.entries().size() != applied.outcomes().size()) {
-            return;
-        }
+    public void applied(Batch batch, Applied applied) {
         for (int place = 0; place < batch.entries().size(); place++) {
             if (!(applied.outcomes().get(place) instanceof Outcome.Refused)) {
                 counts.merge(nameOf(batch.entries().get(place).getClass()), 1L, Long::sum);
