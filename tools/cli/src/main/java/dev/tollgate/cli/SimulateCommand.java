@@ -52,8 +52,9 @@ final class SimulateCommand implements Callable<Integer> {
 
     private void print(Campaign campaign) {
         campaign.counts().forEach((kind, count) -> System.out.printf("%,14d %s%n", count, kind));
-        campaign.tooRare().forEach((kind, met) -> System.out.printf("Too rare: only %,d seeds met \"%s\".%n", met, kind));
-campaign.failures().entrySet().stream()
+        campaign.tooRare()
+                .forEach((kind, met) -> System.out.printf("Too rare: only %,d seeds met \"%s\".%n", met, kind));
+        campaign.failures().entrySet().stream()
                 .limit(FAILURES_SHOWN)
                 .forEach(failure -> System.out.printf("--show %d fails: %s%n", failure.getKey(), failure.getValue()));
         System.out.printf(

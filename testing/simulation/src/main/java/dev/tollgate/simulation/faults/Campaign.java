@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 public final class Campaign {
     private final Map<String, Long> counts = new TreeMap<>();
     private final SortedMap<Long, RuntimeException> failures = new TreeMap<>();
-    private final Coverage coverage = new Coverage(); private final LongConsumer progress;
+    private final Coverage coverage = new Coverage();
+    private final LongConsumer progress;
     private long fingerprint;
     private long done;
 
@@ -51,7 +52,9 @@ public final class Campaign {
     }
 
     /** The types of record and the situations that too few seeds met, with how many did. */
-    public Map<String, Long> tooRare() { return coverage.tooRare(); }
+    public Map<String, Long> tooRare() {
+        return coverage.tooRare();
+    }
 
     public long fingerprint() {
         return fingerprint;
@@ -67,7 +70,8 @@ public final class Campaign {
 
     private synchronized void add(Simulation.Result result) {
         result.counts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
-        coverage.addSeed(result.counts().keySet()); fingerprint += result.fingerprint();
+        coverage.addSeed(result.counts().keySet());
+        fingerprint += result.fingerprint();
         progress.accept(++done);
     }
 

@@ -3,9 +3,7 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Outcome;
-import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Watcher;
-import java.util.HashMap;
 import java.util.Map;
 
 /** Counts each type of record that a ledger has applied. One that was lost on its way, or refused, tested little. */

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 final class WaitersAreServed {
     static final String SERVED = "large waiter served";
 
-private static final long GAP = Scheduler.SECOND / 4;
+    private static final long GAP = Scheduler.SECOND / 4;
     private static final double SMALL_S = 3;
     private static final double WAIT_S = 30;
     private static final double SMALL_VALUE = 1000;
@@ -47,7 +47,7 @@ private static final long GAP = Scheduler.SECOND / 4;
 
     /** Returns false if no site is fit for the check. */
     boolean check() {
- new EveryQueryEnds(world, calls).await();
+        new EveryQueryEnds(world, calls).await();
         ReplicaGroup home = dice.pick(
                 world.groups().stream().filter(group -> !group.isStopped()).toList());
         Estate estate = home.books().estate();

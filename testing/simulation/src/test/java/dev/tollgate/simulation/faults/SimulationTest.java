@@ -17,7 +17,9 @@ class SimulationTest {
     @Test
     void theQuickSetKeepsEveryPromiseAndReachesEveryKindOfEvent() {
         Campaign campaign = Campaign.run(1, 1400, 4, done -> {});
-        assertThat(campaign.failures()).isEmpty(); assertThat(campaign.tooRare()).isEmpty(); assertThat(campaign.counts())
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.tooRare()).isEmpty();
+        assertThat(campaign.counts())
                 .containsKeys(
                         "admit",
                         "capacity",
