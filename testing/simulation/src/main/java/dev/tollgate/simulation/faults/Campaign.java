@@ -62,15 +62,16 @@ public final class Campaign {
 
     private void runSeed(long seed) {
         try {
-            add(new Simulation(seed).run(null));
+            add(seed, new Simulation(seed).run(null));
         } catch (RuntimeException failure) {
             add(seed, failure);
         }
     }
 
-    private synchronized void add(Simulation.Result result) {
+    private synchronized void add(long seed, Simulation.Result result) {
         result.counts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
-        coverage.addSeed(result.counts().keySet());
+        // The first seeds keep the draws that they had before there were jobs, so they cannot meet everything.
+ if (seed > Jobs.LAST_SEED_WITHOUT) { coverage.addSeed(result.counts().keySet()); }
         fingerprint += result.fingerprint();
         progress.accept(++done);
     }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 final class Coverage {
     /** Each thing must be met in one of this many seeds. A campaign of fewer than twice as many is not judged. */
-    static final int SEEDS_PER_SIGHTING = 500;
+    static final int SEEDS_PER_SIGHTING = 250;
 
     /** No leader of this release writes them. The tests of stored folders apply them. */
     private static final Set<Class<?>> RETIRED = Set.of(Entry.LongestLease.class);

@@ -19,7 +19,7 @@ class CoverageTest {
         Set<String> most = new HashSet<>(all);
         most.removeAll(Set.of("record Cosign", "shrink"));
         coverage.addSeed(all);
-        for (int seed = 1; seed < 1000; seed++) {
+        for (int seed = 1; seed < 500; seed++) {
             coverage.addSeed(most);
         }
         assertThat(coverage.tooRare()).containsOnly(entry("record Cosign", 1L), entry("shrink", 1L));
