@@ -71,7 +71,9 @@ public final class Campaign {
     private synchronized void add(long seed, Simulation.Result result) {
         result.counts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
         // The first seeds keep the draws that they had before there were jobs, so they cannot meet everything.
- if (seed > Jobs.LAST_SEED_WITHOUT) { coverage.addSeed(result.counts().keySet()); }
+        if (seed > Jobs.LAST_SEED_WITHOUT) {
+            coverage.addSeed(result.counts().keySet());
+        }
         fingerprint += result.fingerprint();
         progress.accept(++done);
     }

@@ -19,7 +19,9 @@ class JobsTest {
     @Test
     void seedsWithJobsKeepEveryPromiseAndMeetEachSituationOften() {
         Campaign campaign = Campaign.run(Jobs.LAST_SEED_WITHOUT + 1, 500, 4, done -> {});
-        assertThat(campaign.failures()).isEmpty(); assertThat(campaign.tooRare()).isEmpty(); assertThat(List.of(
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.tooRare()).isEmpty();
+        assertThat(List.of(
                         "poll", "hang-up", "shrink", "replacement heard of", "resume heard of", "start after a resume"))
                 .allSatisfy(
                         kind -> assertThat(campaign.counts().get(kind)).as(kind).isGreaterThan(100));

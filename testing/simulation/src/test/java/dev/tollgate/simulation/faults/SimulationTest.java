@@ -18,7 +18,7 @@ class SimulationTest {
     void theQuickSetKeepsEveryPromiseAndReachesEveryKindOfEvent() {
         Campaign campaign = Campaign.run(1, 1400, 4, done -> {});
         assertThat(campaign.failures()).isEmpty();
-        
+
         assertThat(campaign.counts())
                 .containsKeys(
                         "admit",
