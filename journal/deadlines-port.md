@@ -35,7 +35,7 @@ missed, and 276 of the 412 misses were of over a million. Every scheduler that w
 
 ## What was tried
 
-The code is in commit a5932203. Each row changes one thing, unless it says otherwise.
+The code is in commit 485a77ce. Each row changes one thing, unless it says otherwise.
 
 | value missed % | `alibaba` | `facebook` | `ctc` |
 | --- | --- | --- | --- |

@@ -16,8 +16,8 @@ final class Coverage {
     /** Each thing must be met in one of this many seeds. A campaign of fewer than twice as many is not judged. */
     static final int SEEDS_PER_SIGHTING = 250;
 
-    /** No leader of this release writes them. The tests of stored folders apply them. */
-    private static final Set<Class<?>> RETIRED = Set.of(Entry.LongestLease.class);
+    /** Only what an earlier release did leads to these. The tests of stored folders and StoppedCellTest apply them. */
+    private static final Set<Class<?>> RETIRED = Set.of(Entry.LongestLease.class, Entry.StopLifted.class);
 
     private static final List<String> SITUATIONS = List.of(
             "admit at a floor",
