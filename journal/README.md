@@ -37,6 +37,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Failover and cold starts](failover.md)
 - [Storing decisions for ever](storage.md)
 - [Refilling a follower](refill.md)
+- [Crashing the real storage](crash-points.md)
 
 ## Interfaces and engines
 

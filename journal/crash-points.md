@@ -41,3 +41,9 @@ All were on four cores of a machine with a load average of 35 to 120, after both
 | --- | --- |
 | CI's sample, beside the module's other tests | 13 points passed, and the three plants were caught, in 128 s |
 | Every point of the founding, the restart and the start without the volume, with no cuts | 320 passed and one was not reached, in 334 s |
+| A bug planted in `Seal`: a renewal changes the pin that the synced seal names | 2 of 6 points of the restart failed |
+| A bug planted in `Folders.publish`: no sync before the rename | Five first writes of the restart passed, and four blackouts of the start without the volume failed. So the sample now also has two late points of the restart, which fail too. |
+| 252 points of five scenes with five replicas, eight cells at once, beside another test run | **Stopped** after 26 passed and 3 failed. |
+
+The three failures were waits of a minute for a leader, two of them before any crash. The load average had reached 240, the 40 replicas got 0.7 of a core, and a poll had passed its 3 s deadline. I take the cause to be that, but have not proved it.
+With three cells at once, the same three points passed. Most points of the scenes with five replicas have therefore not been run on this code.

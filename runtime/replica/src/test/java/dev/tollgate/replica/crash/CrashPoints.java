@@ -95,6 +95,8 @@ final class CrashPoints {
         List<Scene> scenes = new ArrayList<>(others.subList(0, OTHER_SCENES_IN_A_SAMPLE));
         scenes.addAll(List.of(RESTART, LATE_VOLUME));
         List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED));
+        // With no fault planted, these show that the writes before them were durable.
+        PLANTS.stream().map(Plant::point).distinct().forEach(points::add);
         for (List<CrashPoint> found : find(scenes)) {
             Collections.shuffle(found, random);
             found.stream()
