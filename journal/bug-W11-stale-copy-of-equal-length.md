@@ -15,6 +15,8 @@ Through a relay the time comes from the ETag, to which every later request is ti
 - A digest of the contents. The driver would have to read every file, restricted ones too.
 - Comparing whole seconds, for file systems that keep no more. A rewrite within the second would pass.
 
+**A wrong step.** The fix first refused every read whose answer had no ETag. That broke a fault test of a folder with one copy, behind a proxy that drops the header. Now only a folder with several needs it.
+
 **Cost.** Copies whose times differ are refused, even if their bytes are equal. The driver makes one more call for each file that is read from another copy, 32 at a time. That was not measured.
 
 **Test.** `ListedFilesRddTest`.

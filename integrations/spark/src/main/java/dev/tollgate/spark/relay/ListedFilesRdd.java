@@ -26,6 +26,7 @@ import scala.collection.Iterator;
  */
 public final class ListedFilesRdd extends RDD<InternalRow> {
     private static final long serialVersionUID = 1;
+    private static final String LISTED_TIME = "tollgate.modified.";
 
     private final RDD<InternalRow> scan;
     private final SerializableConfiguration conf;
@@ -39,6 +40,17 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
         this.modifiedMs = modifiedMs;
     }
 
+    /** For a file of this task's whose relay names no version. Of several copies, it could have served any. */
+    static long timeOfOnlyCopy(Path file) throws IOException {
+        TaskContext task = TaskContext.get();
+        String time = task == null ? null : task.getLocalProperty(LISTED_TIME + Folder.normal(file));
+        if (time == null) {
+            throw RelayFault.failTask(
+                    new IOException("The relay named no version of " + file + ". Let its ETag header through."));
+        }
+        return Long.parseLong(time);
+    }
+
     @Override
     public Partition[] getPartitions() {
         return scan.partitions();
@@ -47,7 +59,13 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
     @Override
     public Iterator<InternalRow> compute(Partition partition, TaskContext task) {
         List<PartitionedFile> files = List.of(((FilePartition) partition).files());
-        files.forEach(this::check);
+        for (PartitionedFile file : files) {
+            String path = Folder.normal(file.toPath());
+            if (!modifiedMs.containsKey(path)) {
+                task.getLocalProperties().setProperty(LISTED_TIME + path, Long.toString(file.modificationTime()));
+            }
+            check(file);
+        }
         task.addTaskCompletionListener((TaskCompletionListener) done -> {
             if (!done.isFailed() && !done.isInterrupted()) {
                 files.forEach(this::check);

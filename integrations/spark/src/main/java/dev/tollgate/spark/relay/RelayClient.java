@@ -49,12 +49,7 @@ public record RelayClient(String url, Credentials credentials) implements Serial
             try {
                 HttpURLConnection connection = send("HEAD", Map.of(), SILENCE_MS);
                 connection.getInputStream().close();
-                String version = connection.getHeaderField("ETag");
-                if (version == null) {
-                    throw new IOException(
-                            "The relay named no version of " + url + ". Upgrade each relay on its route.");
-                }
-                return new RemoteFile(this, connection.getContentLengthLong(), version);
+                return new RemoteFile(this, connection.getContentLengthLong(), connection.getHeaderField("ETag"));
             } catch (RelayFault fault) {
                 retries.pauseAfter(fault);
             }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
@@ -79,7 +80,9 @@ public final class RelayFileSystem extends FileSystem {
     @Override
     public FileStatus getFileStatus(Path file) throws IOException {
         RemoteFile remote = opened(file).file();
-        return new FileStatus(remote.length(), false, 1, getDefaultBlockSize(file), remote.modifiedMs(), file);
+        OptionalLong stated = remote.modifiedMs();
+        long modifiedMs = stated.isPresent() ? stated.getAsLong() : ListedFilesRdd.timeOfOnlyCopy(file);
+        return new FileStatus(remote.length(), false, 1, getDefaultBlockSize(file), modifiedMs, file);
     }
 
     @Override

@@ -20,6 +20,8 @@ final class FakeRelay implements AutoCloseable {
     /** The number of the request to refuse, counted from 1. */
     volatile int refused;
 
+    volatile boolean namesVersions = true;
+
     private final Path folder;
     private final HttpServer server;
 
@@ -53,7 +55,9 @@ final class FakeRelay implements AutoCloseable {
             String version =
                     "\"%x-%x\"".formatted(Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS), bytes.length);
             String wanted = exchange.getRequestHeaders().getFirst("If-Match");
-            exchange.getResponseHeaders().set("ETag", version);
+            if (namesVersions) {
+                exchange.getResponseHeaders().set("ETag", version);
+            }
             if (wanted != null && !wanted.equals(version)) {
                 exchange.sendResponseHeaders(412, -1);
             } else if (exchange.getRequestMethod().equals("HEAD")) {

@@ -74,6 +74,16 @@ class ListedFilesRddTest {
         }
     }
 
+    @Test
+    void aRelayThatNamesNoVersionMayServeOnlyAFolderWithOneCopy() throws IOException {
+        try (FakeRelay relay = new FakeRelay(relays)) {
+            relay.namesVersions = false;
+            assertThatThrownBy(() -> through(relay).collect()).hasMessageContaining("named no version");
+            folder = new Folder(folder.name(), folder.path(), List.of("sin"), null, false);
+            assertThat(through(relay).collect()).containsExactly(1);
+        }
+    }
+
     /** On one machine, a site's copy is the driver's own file, changed after the driver has looked at it. */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
