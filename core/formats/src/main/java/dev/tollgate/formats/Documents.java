@@ -22,9 +22,14 @@ public final class Documents {
 
     /** Throws an {@link InvalidInputException} that names the file and the field. */
     public static <T> T read(Path file, Class<T> type) throws IOException {
+        return read(file, Files.readAllBytes(file), type);
+    }
+
+    /** For a file that is wanted as more than one type. A pipe can be read only once. */
+    public static <T> T read(Path file, byte[] contents, Class<T> type) {
         boolean json = file.toString().toLowerCase(Locale.ROOT).endsWith(".json");
         try {
-            return readAsTyped(json, Files.readAllBytes(file), type);
+            return readAsTyped(json, contents, type);
         } catch (InvalidInputException fault) {
             throw new InvalidInputException(fault.field(), fault.problem() + " (in " + file + ")");
         }

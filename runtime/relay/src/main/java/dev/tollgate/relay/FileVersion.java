@@ -36,11 +36,11 @@ record FileVersion(FileStamps stamps) {
         return known ? OptionalInt.of(304) : OptionalInt.empty();
     }
 
-    /** The Range header, unless it is meant for another version. */
+    /** The Range header, unless it may be meant for another version. A date may, since two can share a second. */
     @Nullable
     String range(Map<String, String> headers) {
         String wanted = headers.get("If-Range");
-        return wanted == null || wanted.equals(etag()) || wanted.equals(lastModified()) ? headers.get("Range") : null;
+        return wanted == null || wanted.equals(etag()) ? headers.get("Range") : null;
     }
 
     private boolean isAmong(String etags) {

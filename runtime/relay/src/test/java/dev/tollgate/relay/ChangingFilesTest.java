@@ -91,7 +91,7 @@ class ChangingFilesTest {
             If-Unmodified-Since | Thu, 01 Jan 2026 11:59:59 GMT | 412
             If-Unmodified-Since | no date                       | 206
             If-Range            | FRESH                         | 206
-            If-Range            | Thu, 01 Jan 2026 12:00:00 GMT | 206
+            If-Range            | Thu, 01 Jan 2026 12:00:00 GMT | 200
             If-Range            | STALE                         | 200
             If-Range            | W/FRESH                       | 200
             If-Range            | Thu, 01 Jan 2026 10:00:00 GMT | 200

@@ -5,6 +5,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.SavedTopology;
 import dev.tollgate.model.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 record EditedTopology(
         Path file, Topology topology, @Nullable Long savedAt) {
     static EditedTopology read(Path file) throws IOException {
+        byte[] contents = Files.readAllBytes(file);
         return new EditedTopology(
                 file,
-                Documents.read(file, Topology.class),
-                Documents.read(file, SavedTopology.Base.class).version());
+                Documents.read(file, contents, Topology.class),
+                Documents.read(file, contents, SavedTopology.Base.class).version());
     }
 
     /** Refuses a file that would undo the changes made since it was saved. */
