@@ -1,0 +1,6 @@
+# NEW523. A file that the driver's own copy has lost is skipped under ignoreMissingFiles
+
+Status: open
+
+A tester that was a model found it. A folder is kept at fra and sin, and fra's copy loses a file after the driver there has listed it. With `ignoreMissingFiles`,
+a scan at fra leaves the file out, as plain Spark does, and one at sin fails. The manual could be read as promising a failure for both.
