@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Seal;
 import dev.tollgate.testbed.cluster.Lifetime;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
@@ -66,6 +70,7 @@ class StoredClustersIT {
         if (source.equals("logs")) {
             deleteCheckpoints();
         }
+        sealAgain();
         try (LocalCluster cluster = LocalCluster.prepare(folder, Options.AS_BEFORE, Lifetime.ATTACHED)) {
             start(cluster);
             eventsReadTheSame();
@@ -84,6 +89,7 @@ class StoredClustersIT {
             nothingIsOverbooked(sites);
             heldLeasesRenew();
             held.forEach(this::complete);
+            completeReplaced();
             allCapacityReturns(sites);
         }
     }
@@ -98,6 +104,19 @@ class StoredClustersIT {
             assertThat(saved).isNotEmpty();
             for (Path file : saved) {
                 Files.delete(file);
+            }
+        }
+    }
+
+    /** An unpacked folder is a copy, whose seal does not hold, and a cell of copies waits for its operator. */
+    private void sealAgain() throws IOException {
+        try (Stream<Path> nodes = Files.list(folder.resolve("data"))) {
+            for (Path node :
+                    nodes.filter(one -> Files.exists(one.resolve("seal"))).toList()) {
+                Identity identity = Documents.read(node.resolve("identity.json"), Identity.class);
+                try (Seal seal = Seal.open(new DataFolder(node, identity))) {
+                    seal.affix();
+                }
             }
         }
     }
@@ -213,6 +232,14 @@ class StoredClustersIT {
         return call("PUT", "/v1/queries/" + query.get("id").asText(), query.toString())
                 .path("may_run")
                 .asBoolean();
+    }
+
+    /** A replaced query keeps its room until its holder says that it has stopped. */
+    private void completeReplaced() {
+        held.stream()
+                .filter(query -> query.has("replaces"))
+                .forEach(query ->
+                        call("POST", "/v1/queries/" + query.get("replaces").asText() + "/complete", ""));
     }
 
     private void complete(JsonNode query) {
