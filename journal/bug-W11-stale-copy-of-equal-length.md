@@ -19,4 +19,6 @@ Through a relay the time comes from the ETag, to which every later request is ti
 
 **Cost.** Copies whose times differ are refused, even if their bytes are equal. The driver makes one more call for each file that is read from another copy, 32 at a time. That was not measured.
 
+**What is left.** Ordinary tools can give other contents the same time and size, and such a stale copy still passes ([NEW500](bug-NEW500-copies-of-equal-time-and-size.md)).
+
 **Test.** `ListedFilesRddTest`.

@@ -33,4 +33,5 @@ These were argued, and only the chosen one was built. NEW140 had set leases asid
 - Kubernetes has no ambient capabilities, so the relay's container starts as root and drops to its user with `setpriv`. That command ran here as a plain process, and under no container runtime.
 - A file that some process always keeps open for writing is never served.
 - The ETag is still time and size, since copies must share it. A writer that sets the time back between two requests, and keeps the size, goes unnoticed. Within one request the change time shows it.
+  That takes no deliberate act: `tar --mtime` does it, and `rsync -a` then keeps a stale copy ([NEW500](bug-NEW500-copies-of-equal-time-and-size.md)).
 - Only ext4 and a tmpfs were run. The other file systems' places on or off the list rest on knowledge of the kernel.
