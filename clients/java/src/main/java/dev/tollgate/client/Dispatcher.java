@@ -169,14 +169,15 @@ final class Dispatcher {
         if (call.operation != null) {
             options.recorder()
                     .accept(new Exchange(
-                            call.operation.op(),
-                            call.id,
-                            call.query(),
-                            node.url.toString(),
-                            call.sentUs,
-                            nowUs,
-                            reply.status(),
-                            reply.record()));
+                                    call.operation.op(),
+                                    call.id,
+                                    call.query(),
+                                    node.url.toString(),
+                                    call.sentUs,
+                                    nowUs,
+                                    reply.status(),
+                                    reply.record())
+                            .withHolder(call.operation.holder()));
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.tollgate.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import java.lang.ref.WeakReference;
@@ -140,6 +141,13 @@ class LeaseTest extends ClientRig {
         assertThat(holders()).hasSize(1);
         client.reserve(query("q"));
         assertThat(holders()).hasSize(2);
+    }
+
+    @Test
+    void theRecordOfAnEndingHasTheNameThatItSent() {
+        first.script = (op, id) -> FakeNode.held(id, 30);
+        loop.await(client().endAs("second", Exchange.Op.CANCEL, "q", null));
+        assertThat(recorded).extracting(Exchange::holder).containsExactly("second");
     }
 
     private List<String> holders() {

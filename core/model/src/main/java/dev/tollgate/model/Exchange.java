@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredUs no earlier than the reply came, or when the client stopped waiting for it
  * @param status the HTTP status, or {@link #NO_REPLY}
  * @param mayRun as the client took it from the reply
+ * @param holder the name that a completion or a cancellation sent
  */
 public record Exchange(
         Op op,
@@ -23,7 +24,8 @@ public record Exchange(
         long answeredUs,
         int status,
         @Nullable QueryRecord record,
-        boolean mayRun) {
+        boolean mayRun,
+        @Nullable String holder) {
     public static final int NO_REPLY = 0;
 
     public Exchange {
@@ -46,7 +48,11 @@ public record Exchange(
             long answeredUs,
             int status,
             @Nullable QueryRecord record) {
-        this(op, id, query, node, sentUs, answeredUs, status, record, record != null && record.mayRun());
+        this(op, id, query, node, sentUs, answeredUs, status, record, record != null && record.mayRun(), null);
+    }
+
+    public Exchange withHolder(@Nullable String name) {
+        return new Exchange(op, id, query, node, sentUs, answeredUs, status, record, mayRun, name);
     }
 
     /** A line of a client's record, which has the reply as it came. */
@@ -58,12 +64,21 @@ public record Exchange(
             long sentUs,
             long answeredUs,
             int status,
-            QueryRecord.@Nullable Flat record) {}
+            QueryRecord.@Nullable Flat record,
+            @Nullable String holder) {}
 
     @JsonValue
     Line line() {
         return new Line(
-                op, id, query, node, sentUs, answeredUs, status, record == null ? null : record.flatten(mayRun));
+                op,
+                id,
+                query,
+                node,
+                sentUs,
+                answeredUs,
+                status,
+                record == null ? null : record.flatten(mayRun),
+                holder);
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -78,7 +93,8 @@ public record Exchange(
                 line.answeredUs,
                 line.status,
                 reply == null ? null : QueryRecord.from(reply),
-                reply != null && Boolean.TRUE.equals(reply.mayRun()));
+                reply != null && Boolean.TRUE.equals(reply.mayRun()),
+                line.holder);
     }
 
     /** What was asked. */

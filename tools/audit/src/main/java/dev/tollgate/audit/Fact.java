@@ -92,6 +92,7 @@ sealed interface Fact {
             long remainingUs,
             boolean mayRun,
             Lease.@Nullable Resumed resumed,
+            @Nullable String sentHolder,
             long slackUs)
             implements Fact {
         static Seen of(String clock, long slackUs, Exchange exchange) {
@@ -110,6 +111,7 @@ sealed interface Fact {
                     lease == null ? 0 : (long) (lease.remainingS() * 1e6),
                     exchange.mayRun(),
                     lease == null ? null : lease.resumed(),
+                    exchange.holder(),
                     slackUs);
         }
 
@@ -121,7 +123,20 @@ sealed interface Fact {
         Seen toReplaced(String old) {
             long heardUs = state == null ? Long.MAX_VALUE : answeredUs - 2 * slackUs;
             return new Seen(
-                    old, clock, Exchange.Op.COMPLETE, heardUs, heardUs, 0, ABSENT, ABSENT, null, 0, false, null, 0);
+                    old,
+                    clock,
+                    Exchange.Op.COMPLETE,
+                    heardUs,
+                    heardUs,
+                    0,
+                    ABSENT,
+                    ABSENT,
+                    null,
+                    0,
+                    false,
+                    null,
+                    null,
+                    0);
         }
 
         /** Null for the query's first holder. */
@@ -148,6 +163,13 @@ sealed interface Fact {
 
         boolean asksToEnd() {
             return op == Exchange.Op.COMPLETE || op == Exchange.Op.CANCEL;
+        }
+
+        /** An ending that names a holder ends a resumed lease only if that is the last one, and its wait is over. */
+        boolean speaksForAll() {
+            return sentHolder == null
+                    || resumed == null
+                    || (sentHolder.equals(resumed.holder()) && resumed.waitS() == 0);
         }
 
         long promisedUntilUs() {

@@ -65,8 +65,7 @@ final class ReplyCheck {
     }
 
     private void checkHeld(Fact.Seen seen, Fact.Decided decided, Fact.Grant grant, Fact.@Nullable Released release) {
-        // An ending may name a holder other than the one that has taken the lease over.
-        if (seen.asksToEnd() && seen.resumed() == null) {
+        if (seen.asksToEnd() && seen.speaksForAll()) {
             fault(Promise.RELEASE, seen, "left the lease held");
         }
         if (seen.remainingUs() > grant.leaseS() * 1e6) {

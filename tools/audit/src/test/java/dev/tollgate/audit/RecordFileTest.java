@@ -20,7 +20,8 @@ class RecordFileTest {
     void everyLineComesBackAndATornOneIsNamed(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("record.jsonl");
         Set<Exchange> written = IntStream.range(0, 10_005)
-                .mapToObj(i -> new Exchange(Exchange.Op.GET, "q" + i, null, "node", i, i + 1, 404, null))
+                .mapToObj(i -> new Exchange(Exchange.Op.GET, "q" + i, null, "node", i, i + 1, 404, null)
+                        .withHolder(i % 2 == 0 ? null : "second"))
                 .collect(Collectors.toSet());
         try (RecordFile record = new RecordFile(file)) {
             written.parallelStream().forEach(record);

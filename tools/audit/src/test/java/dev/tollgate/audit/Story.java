@@ -76,6 +76,13 @@ final class Story {
         reply(op, id, sent, answered, 200, new QueryRecord(decisions.get(id), lease));
     }
 
+    /** An ending under the name {@code sent}, whose reply shows the lease still held by {@code holder}. */
+    void leftHeld(Op op, String id, long atMs, @Nullable String sent, String holder, double waitS) {
+        Lease lease = new Lease(Lease.State.HELD, 30, List.of(), new Lease.Resumed(holder, waitS));
+        QueryRecord record = new QueryRecord(decisions.get(id), lease);
+        add(new Exchange(op, id, null, "node", atMs * 1000, (atMs + 10) * 1000, 200, record).withHolder(sent));
+    }
+
     void ended(Op op, String id, long sent, long answered, Lease.State state) {
         reply(op, id, sent, answered, 200, new QueryRecord(decisions.get(id), new Lease(state, 0)));
     }

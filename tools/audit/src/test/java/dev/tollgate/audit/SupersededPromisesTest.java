@@ -55,9 +55,32 @@ class SupersededPromisesTest {
     @Test
     void anEarlierHoldersEndingLeavesTheLeaseHeldAndLetsTheNewOneStart() throws IOException {
         story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
-        story.resumed(Op.CANCEL, "old@a", 2000, 2010, "second", 0);
+        story.leftHeld(Op.CANCEL, "old@a", 2000, "first", "second", 0);
         story.resumed(Op.RENEW, "old@a", 3000, 3010, "second", 0);
         assertThat(story.violations()).isEmpty();
+    }
+
+    @Test
+    void aNewHoldersEndingDuringItsWaitLeavesTheLeaseHeld() throws IOException {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
+        story.leftHeld(Op.CANCEL, "old@a", 2000, "second", "second", 28.3);
+        assertThat(story.violations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"COMPLETE", "CANCEL"})
+    void aNewHoldersEndingThatIsIgnoredAfterItsWaitIsCaught(Op op) throws IOException {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
+        story.leftHeld(op, "old@a", 31_000, "second", "second", 0);
+        assertThat(story.violations()).singleElement().asString().endsWith("of old@a left the lease held");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 28.3", "31000, 0"})
+    void aNamelessEndingThatIsIgnoredAfterAResumeIsCaught(long atMs, double waitS) throws IOException {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
+        story.leftHeld(Op.CANCEL, "old@a", atMs, null, "second", waitS);
+        assertThat(story.violations()).containsExactly("3: a cancel of old@a left the lease held");
     }
 
     private void replaceAndGiveTheRoomAwayAt(long answered) {
