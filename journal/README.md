@@ -57,6 +57,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Files that Spark opens without a plan](spark-unplanned-reads.md)
 - [The relay](relay.md)
 - [Broken reads](relay-broken-reads.md)
+- [Sharing out a link](spare-links.md)
 - [Telling an operator what is wrong, and what happened](activity.md)
 - [Usage over a long history](usage.md)
 - [A full heap, and reports that delayed admissions](size.md)

@@ -74,8 +74,9 @@ def container($data_dir): {
 def pod($data_dir): {
   metadata: {
     labels: (own_label + {"tollgate.dev/role": .role, "tollgate.dev/cell": .cell, "tollgate.dev/site": .site}),
-    # A relay reads its folders' rules only at its start, so a change must make ./roll restart it.
-    annotations: {"tollgate.dev/folders": (.folders | tojson)}},
+    # A relay reads its folders' rules and spare_up_to only at its start, so a change must make ./roll restart it.
+    annotations: ({"tollgate.dev/folders": (.folders | tojson)}
+      + if .spare_up_to == null then {} else {"tollgate.dev/spare-up-to": (.spare_up_to | tojson)} end)},
   spec: {
     nodeSelector: {"tollgate.dev/site": .site},
     affinity: {podAntiAffinity: anti_affinity},
@@ -114,10 +115,12 @@ def budgets:
     | budget("site-\(.site | dns_label)-agents"; site_agents; "AlwaysAllow"));
 
 input | input as $files | .data_dir as $data_dir | (.exposure.folders // []) as $folders
+| .exposure.spare_up_to as $spare_up_to
 | seats
 | (map(.namespace) | unique | select(length > 1)
     | refuse("the hosts are in the namespaces \(join(", ")). Use one, since a disruption budget sees no other.")),
   ([budgets, (.[] | .site as $site | .folders = (if .role == "relay" then $folders | map(select(.site == $site)) else [] end)
+      | .spare_up_to = (if .role == "relay" then $spare_up_to else null end)
       | secret($files), service, stateful_set($data_dir))]
     | (map("\(.kind) \(.metadata.name)") | repeated | select(length > 0)
         | refuse("there would be two of \(.[0]). Give the cells, sites or hosts names that differ in more.")),

@@ -6,6 +6,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.spare.Rank;
 import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Future;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ final class LeaseWatch {
 
     private final Records.Holder holder;
     private final Records records;
+    private final Topologies topologies;
     private final Permits permits;
     private final Set<Pump> openReads = new HashSet<>();
     private @Nullable Future<Permit> asking;
@@ -36,9 +38,10 @@ final class LeaseWatch {
     private long usedAtMs = Monotonic.millis();
     private long heldUntilMs = Long.MIN_VALUE;
 
-    LeaseWatch(Records.Holder holder, Records records, Permits permits) {
+    LeaseWatch(Records.Holder holder, Records records, Topologies topologies, Permits permits) {
         this.holder = holder;
         this.records = records;
+        this.topologies = topologies;
         this.permits = permits;
     }
 
@@ -88,6 +91,7 @@ final class LeaseWatch {
             asking = records.record(holder)
                     .compose(record -> {
                         Held held = held(record);
+                        topologies.refresh(holder.authorization());
                         return query.map(asked -> hear(held, asked, sentMs));
                     })
                     .recover(this::fail);
@@ -113,7 +117,8 @@ final class LeaseWatch {
 
     private synchronized Permit hear(Held held, Query query, long sentMs) {
         if (permit == null) {
-            permit = permits.issue(query, held.admission.placement());
+            permit = permits.issue(
+                    query, held.admission.placement(), Rank.of(query, held.admission, topologies.estate()));
         }
         heldUntilMs = sentMs + (long) (1000 * held.remainingS);
         awaitsAnswer = false;

@@ -12,17 +12,20 @@ final class LeaseWatches {
     record Held(LeaseWatch watch, Permit permit) {}
 
     private final Records records;
+    private final Topologies topologies;
     private final Permits permits;
     private final Map<Records.Holder, LeaseWatch> watches = new HashMap<>();
 
-    LeaseWatches(Records records, Permits permits) {
+    LeaseWatches(Records records, Topologies topologies, Permits permits) {
         this.records = records;
+        this.topologies = topologies;
         this.permits = permits;
     }
 
     /** Fails unless the lease is held. */
     synchronized Future<Held> confirm(Records.Holder holder) {
-        LeaseWatch watch = watches.computeIfAbsent(holder, absent -> new LeaseWatch(holder, records, permits));
+        LeaseWatch watch =
+                watches.computeIfAbsent(holder, absent -> new LeaseWatch(holder, records, topologies, permits));
         return watch.permit().map(permit -> new Held(watch, permit));
     }
 

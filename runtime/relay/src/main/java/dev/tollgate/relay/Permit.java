@@ -18,19 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /** What one admitted query may read at this site. It reads no clock, and any thread may use it. */
 final class Permit {
-    private static final double BYTES_PER_KBIT = 125;
-
     final String id;
     final String tenant;
     final Traffic traffic;
     final Slots.Owner owner;
 
+    private final double rank;
     private final String site;
     private final long allowedBytes;
     private final Map<Allowances.Transfer, List<Route>> routes = new HashMap<>();
 
-    /** A link, named also by the site that sends on it. */
-    private record Link(String name, String from, double bytesPerS, long allowedBytes, LongAdder delivered) {}
+    /** A link, named also by the site that sends on it. It is not planned if the query declared no bytes for it. */
+    private record Link(
+            String name, String from, boolean planned, double floorBytesPerS, long allowedBytes, LongAdder delivered) {}
 
     /** One of the routes that an input, or its output, may take. */
     final class Route {
@@ -48,16 +48,16 @@ final class Permit {
         ReadRoute open() {
             List<ReadRoute.Stop> stops = new ArrayList<>();
             for (Link link : links) {
-                if (link.bytesPerS == 0) {
+                if (!link.planned) {
                     throw new ReadRefusal(
                             403, id + " has reserved nothing on " + link.name + ". Give the input its gb.");
                 }
                 var allowance = new ReadRoute.Allowance(link.allowedBytes, link.delivered.sum());
-                stops.add(new ReadRoute.Stop(link.from, null, link.bytesPerS, allowance));
+                stops.add(new ReadRoute.Stop(link.from, null, link.floorBytesPerS, allowance));
             }
             stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, traffic.chargedBytes())));
             opening.incrementAndGet();
-            return ReadRoute.of(id, tenant, stops).tallied(traffic.tally());
+            return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally());
         }
 
         void opened(long bytes) {
@@ -85,18 +85,21 @@ final class Permit {
         }
     }
 
-    Permit(Query query, Placement placement, String site, double scale, Traffic traffic) {
+    Permit(Query query, Placement placement, double rank, String site, double scale, Traffic traffic) {
         id = query.id();
         tenant = query.tenant();
-        owner = new Slots.Owner(tenant, id);
+        owner = new Slots.Owner(tenant, id, placement.floor() > 0, rank);
+        this.rank = rank;
         this.site = site;
         this.traffic = traffic;
         Allowances allowances = new Allowances(query, placement, scale);
         allowedBytes = allowances.atSite(site);
+        Map<String, Long> needs = placement.needs(query).kbps();
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
                 List<Route> own = new ArrayList<>();
-                shares.forEach((sites, share) -> own.add(new Route(links(sites, placement, allowances, scale), share)));
+                shares.forEach(
+                        (sites, share) -> own.add(new Route(links(sites, placement, needs, allowances, scale), share)));
                 routes.put(transfer, own);
             }
         });
@@ -125,12 +128,14 @@ final class Permit {
                         .sum();
     }
 
-    private List<Link> links(List<String> sites, Placement placement, Allowances allowances, double scale) {
+    private List<Link> links(
+            List<String> sites, Placement placement, Map<String, Long> needs, Allowances allowances, double scale) {
         List<Link> links = new ArrayList<>();
         for (String name : Allowances.links(sites)) {
-            double bytesPerS = placement.reserved().kbps().getOrDefault(name, 0L) * BYTES_PER_KBIT / scale;
+            boolean planned = needs.getOrDefault(name, 0L) > 0;
+            double floor = Topologies.bytesPerS(placement.reserved().kbps().getOrDefault(name, 0L), scale);
             links.add(new Link(
-                    name, sites.get(links.size()), bytesPerS, allowances.onLink(name), traffic.delivered(name)));
+                    name, sites.get(links.size()), planned, floor, allowances.onLink(name), traffic.delivered(name)));
         }
         return links;
     }

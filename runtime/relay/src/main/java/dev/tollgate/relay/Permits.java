@@ -28,8 +28,8 @@ final class Permits {
     }
 
     /** A tenant may hold as much memory as stays free, so some is left for others. */
-    synchronized Permit issue(Query query, Placement placement) {
-        Permit permit = new Permit(query, placement, site, scale, trafficOf(query.id()));
+    synchronized Permit issue(Query query, Placement placement, double rank) {
+        Permit permit = new Permit(query, placement, rank, site, scale, trafficOf(query.id()));
         long bytes = permit.heapBytes();
         if (heapBytesByTenant.getOrDefault(permit.tenant, 0L) + bytes > freeHeapBytes) {
             throw new ReadRefusal(429, "This relay follows too many of this tenant's queries. Complete some.");

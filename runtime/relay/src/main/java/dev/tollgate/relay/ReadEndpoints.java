@@ -34,9 +34,11 @@ final class ReadEndpoints {
     private final LeaseWatches leases;
     private final Forwarder forwarder;
     private final ExposedFiles files;
+    private final LinkMetrics metrics;
     private final Pauses pauses = new Pauses(Monotonic.millis());
 
-    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files) {
+    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files, LinkMetrics metrics) {
+        this.metrics = metrics;
         this.files = files;
         this.vertx = vertx;
         this.leases = leases;
@@ -67,6 +69,8 @@ final class ReadEndpoints {
                     .onFailure(fault -> ReadRefusal.send(fault, request.response()));
         } else if (path.equals("/health")) {
             health(request);
+        } else if (path.equals("/metrics")) {
+            metrics.serve(request);
         } else if (path.equals("/live")) {
             reply(request, Map.of("status", "ok"));
         } else {

@@ -6,6 +6,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Tls;
 import io.vertx.core.Future;
@@ -27,14 +28,21 @@ final class Records {
     /** A query's ID, and the Authorization header of one who reads for it. */
     record Holder(String id, String authorization) {}
 
+    private final Vertx vertx;
     private final Estate founding;
     private final HttpClient client;
     private final Hedging nodes;
+
+    /** The topology is the first cell's, so its silence says nothing of which node to ask about a lease. */
+    private final Hedging topologyNodes;
+
     private final Turns turns;
 
     Records(Vertx vertx, @Nullable Tls tls, List<String> urls, Estate founding) {
         this.founding = founding;
+        this.vertx = vertx;
         nodes = new Hedging(vertx, urls);
+        topologyNodes = new Hedging(vertx, urls);
         HttpClientOptions options = new HttpClientOptions();
         if (tls != null) {
             tls.secure(options);
@@ -50,6 +58,24 @@ final class Records {
 
     Future<Query> query(Holder holder) {
         return get(holder, "/query").map(body -> Json.parseReply(body.getBytes(), Query.class));
+    }
+
+    /** A large one takes a while to parse. */
+    Future<TopologyView> topology(String authorization) {
+        return getTopology(authorization)
+                .compose(body ->
+                        vertx.executeBlocking(() -> Json.parseReply(body.getBytes(), TopologyView.class), false));
+    }
+
+    /** Fails unless the cluster takes the token. Any token may read the topology. */
+    Future<Void> checkToken(String authorization) {
+        return getTopology(authorization).mapEmpty();
+    }
+
+    private Future<Buffer> getTopology(String authorization) {
+        return turns.run(
+                "/topology " + authorization,
+                () -> topologyNodes.ask(url -> ask(url + "/v1/topology", authorization, "")));
     }
 
     private Future<Buffer> get(Holder holder, String suffix) {

@@ -1,10 +1,13 @@
 package dev.tollgate.relay;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.relay.hop.ClientConnections;
 import dev.tollgate.relay.hop.Forwarder;
+import dev.tollgate.relay.hop.SharedLinks;
+import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
@@ -78,16 +81,21 @@ public final class Relay implements AutoCloseable {
         ExposedFiles files =
                 new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
-        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1));
+        LinkRates rates = new LinkRates();
+        SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());
+        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1), links);
+        Estate founding = new Estate(config.founding());
+        Records records = new Records(vertx, tls, settings.urls(), founding);
         LeaseWatches leases = new LeaseWatches(
-                new Records(vertx, tls, settings.urls(), new Estate(config.founding())),
+                records,
+                new Topologies(vertx, records::topology, founding, rates, settings.scale()),
                 new Permits(config.site(), settings.scale(), heapBytes / 8));
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
         loops.listenForClients(bulk, () -> forwarder.listen(bulk));
         Address http = Address.parse(config.listen().http());
-        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder, files);
+        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder, files, new LinkMetrics(links, records));
         ClientConnections connections = new ClientConnections();
         vertx.setPeriodic(SWEEP_MS, timer -> connections.closeIdle(Monotonic.millis()));
         loops.listenForClients(

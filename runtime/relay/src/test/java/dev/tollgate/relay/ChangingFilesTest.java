@@ -68,8 +68,10 @@ class ChangingFilesTest {
                         new ExposedFolder("memory", "a", memory.toString(), null, null),
                         new ExposedFolder("immutable", "a", memory.toString(), null, null, true)),
                 64);
+        // The slow query reads at 800 kbit/s at most, and mostly on spare. No link's rate holds back a floor.
+        rig.setGbps(0.0008, 0.0008, 10);
         rig.admit("fast", FAST_KBPS, 60, "abc");
-        rig.admit("slow", 800, 60, "abc");
+        rig.admit("slow", 80, 60, "abc");
         write("2026-01-01T10:00:00.1Z");
         staleTag = tag();
         write("2026-01-01T12:00:00.5Z");

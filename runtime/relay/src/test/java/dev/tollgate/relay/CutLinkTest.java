@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.transport.ExposedFolder;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -33,8 +34,10 @@ class CutLinkTest {
             rig.tls.secure(options);
             vertx.createHttpServer(options)
                     .requestHandler(request -> {
-                        request.connection().closeHandler(closed -> givenUp.release());
-                        asked.release();
+                        if (request.method().equals(HttpMethod.GET)) { // The others are reports on the link.
+                            request.connection().closeHandler(closed -> givenUp.release());
+                            asked.release();
+                        }
                     })
                     .listen(port, Ports.HOST)
                     .await();

@@ -48,6 +48,6 @@ class PermitsTest {
 
     private Permit issue(String tenant, String id) {
         List<Input> inputs = List.of(new Input("", List.of("a"), 1, 1, 0, true, null, null));
-        return permits.issue(Query.builder(id, 1, inputs).tenant(tenant).build(), PLACEMENT);
+        return permits.issue(Query.builder(id, 1, inputs).tenant(tenant).build(), PLACEMENT, 0);
     }
 }

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,6 +35,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RelayTest {
     private static final byte[] DATA = new byte[3_000_000];
     private static final String FILE = "/inputs/0/files/open/day%3D1/a%20b.parquet";
+
+    /** A read of 80 kbit/s gets more on spare than on its floor, and still takes two minutes. */
+    private static final long SLOW_LINK_KBPS = 200;
 
     private static ThreeRelays rig;
     private static HttpClient http;
@@ -135,18 +139,27 @@ class RelayTest {
         assertThatIOException().isThrownBy(() -> http.send(direct, BodyHandlers.discarding()));
     }
 
-    @Test
-    void readsSideBySideShareOneRate() {
-        rig.admit("paced", 8 * 4000, 60, "abc");
-        long start = System.nanoTime();
-        IntStream.range(0, 2)
-                .mapToObj(read -> http.sendAsync(
-                        rig.request("c", (read == 0 ? "paced" : "p%61ced") + FILE)
-                                .build(),
-                        BodyHandlers.ofByteArray()))
-                .toList()
-                .forEach(read -> assertThat(read.join().body()).isEqualTo(DATA));
-        assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(2 * DATA.length / 4e6 - 0.1);
+    /** The rate is the query's floor where spare is off, and otherwise the link's, of which it has reserved half. */
+    @ParameterizedTest
+    @CsvSource({"0, 32000, 10000000", "1, 16000, 32000"})
+    void readsSideBySideShareOneRate(double spareUpTo, long floorKbps, long linkKbps, @TempDir Path root)
+            throws Exception {
+        try (ThreeRelays own = new ThreeRelays(root, folders, 64, UnaryOperator.identity(), spareUpTo)) {
+            own.setKbps(linkKbps);
+            own.admit("paced", floorKbps, 60, "abc");
+            own.get(
+                    "c",
+                    "paced/inputs/0/files/open/small"); // Or the time to connect would hide a read that is too fast.
+            long start = System.nanoTime();
+            IntStream.range(0, 2)
+                    .mapToObj(read -> own.http.sendAsync(
+                            own.request("c", (read == 0 ? "paced" : "p%61ced") + FILE)
+                                    .build(),
+                            BodyHandlers.ofByteArray()))
+                    .toList()
+                    .forEach(read -> assertThat(read.join().body()).isEqualTo(DATA));
+            assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(2 * DATA.length / 4e6 - 0.1);
+        }
     }
 
     @Test
@@ -159,19 +172,23 @@ class RelayTest {
     }
 
     @Test
-    void anEndedLeaseBreaksItsReadsAndAllowsNoMore() throws Exception {
-        rig.admit("ended", 80, 60, "abc");
-        InputStream body = open(rig, "ended");
-        rig.complete("ended");
-        assertThatIOException().isThrownBy(body::readAllBytes);
-        HttpResponse<byte[]> again = rig.get("c", "ended" + FILE);
-        assertThat(again.statusCode()).isEqualTo(409);
-        assertThat(again.body()).asString(UTF_8).contains("completed");
+    void anEndedLeaseBreaksItsReadsAndAllowsNoMore(@TempDir Path root) throws Exception {
+        try (ThreeRelays own = new ThreeRelays(root, folders, 64)) {
+            own.setKbps(SLOW_LINK_KBPS);
+            own.admit("ended", 80, 60, "abc");
+            InputStream body = open(own, "ended");
+            own.complete("ended");
+            assertThatIOException().isThrownBy(body::readAllBytes);
+            HttpResponse<byte[]> again = own.get("c", "ended" + FILE);
+            assertThat(again.statusCode()).isEqualTo(409);
+            assertThat(again.body()).asString(UTF_8).contains("completed");
+        }
     }
 
     @Test
     void aSilentClusterOrALostRelayBreaksTheRead(@TempDir Path root) throws Exception {
         try (ThreeRelays own = new ThreeRelays(root, folders, 64)) {
+            own.setKbps(SLOW_LINK_KBPS);
             own.admit("short", 80, 2, "ac");
             own.admit("long", 80, 600, "abc");
             InputStream shortLease = open(own, "short");

@@ -15,6 +15,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TopologyView;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ExposedFolder;
@@ -46,12 +47,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Real relays at a, b and c, with TLS, and a scripted cluster that takes one token. */
 final class ThreeRelays implements AutoCloseable {
     static final String TOKEN = "Bearer holder";
     private static final List<String> SITES = List.of("a", "b", "c");
-    private static final ClusterConfig FOUNDING = ClusterConfig.found(topology());
+    private static final ClusterConfig FOUNDING = ClusterConfig.found(topology(10, 10, 10));
 
     static final long FAST_KBPS = 10_000_000;
 
@@ -65,6 +67,7 @@ final class ThreeRelays implements AutoCloseable {
 
     final AtomicInteger unanswered = new AtomicInteger();
 
+    private volatile ClusterConfig config = FOUNDING;
     private final Path root;
     private final long heapBytes;
     private final SSLContext ssl = SSLContext.getInstance("TLS");
@@ -80,6 +83,12 @@ final class ThreeRelays implements AutoCloseable {
 
     /** The others reach b at the address that {@code wayToB} gives for its own. */
     ThreeRelays(Path root, List<ExposedFolder> folders, int slots, UnaryOperator<String> wayToB) throws Exception {
+        this(root, folders, slots, wayToB, null);
+    }
+
+    ThreeRelays(
+            Path root, List<ExposedFolder> folders, int slots, UnaryOperator<String> wayToB, @Nullable Double spareUpTo)
+            throws Exception {
         this.root = root;
         heapBytes = (long) slots * Relay.HEAP_BYTES_PER_READ;
         NodeConfig.Security security = security(root);
@@ -112,7 +121,8 @@ final class ThreeRelays implements AutoCloseable {
                             .filter(folder -> folder.site().equals(site))
                             .toList(),
                     List.of("https://127.0.0.1:" + cluster),
-                    1);
+                    1,
+                    spareUpTo);
             Path file = root.resolve(site + ".json");
             Documents.write(
                     file,
@@ -131,10 +141,19 @@ final class ThreeRelays implements AutoCloseable {
         }
     }
 
-    private static Topology topology() {
+    /** Of every link, floors and spare together. */
+    void setKbps(long kbps) {
+        setGbps(kbps / 1e6, kbps / 1e6, kbps / 1e6);
+    }
+
+    void setGbps(double ab, double bc, double ac) {
+        config = config.amend(topology(ab, bc, ac));
+    }
+
+    private static Topology topology(double ab, double bc, double ac) {
         return new Topology(
                 SITES.stream().map(name -> new Site(name, name, 1, 1)).toList(),
-                List.of(new Link("a", "b", 10, 0, 1), new Link("b", "c", 10, 0, 1), new Link("a", "c", 10, 0, 1)));
+                List.of(new Link("a", "b", ab, 0, 1), new Link("b", "c", bc, 0, 1), new Link("a", "c", ac, 0, 1)));
     }
 
     NodeConfig.Listen at(String site) {
@@ -226,17 +245,34 @@ final class ThreeRelays implements AutoCloseable {
                 id, new QueryRecord(new Decision.Admission(id, placement, 0, 1), new Lease(Lease.State.HELD, leaseS)));
     }
 
+    /** With a floor of 0, which a live cluster does not give yet. */
+    void admitOnSpare(String id, double gb, double rank, String route) {
+        admitWithFloor(id, gb, 0, 0, rank, route);
+    }
+
+    /** With a deadline, and so with a rank of its own. */
+    void admitWithFloor(String id, double gb, double floor, long kbps, double rank, String route) {
+        admit(id, gb, kbps, 60, route);
+        Placement full = ((Decision.Admission) records.get(id).decision()).placement();
+        Placement placement =
+                new Placement(full.parts(), full.reserved(), 0, floor, new Placement.Deadline(60, rank, 1));
+        records.put(id, new QueryRecord(new Decision.Admission(id, placement, 0, 1), new Lease(Lease.State.HELD, 60)));
+    }
+
     void complete(String id) {
         records.put(id, new QueryRecord(records.get(id).decision(), new Lease(Lease.State.COMPLETED, 0)));
     }
 
     private void answer(HttpServerRequest request) {
         String[] path = request.path().split("/", -1);
-        if (path[3].endsWith(silentSuffix)) {
+        boolean ofTopology = path[2].equals("topology");
+        if (!ofTopology && path[3].endsWith(silentSuffix)) {
             unanswered.incrementAndGet();
             return;
         }
-        Object known = (path.length > 4 ? queries : records).get(path[3]);
+        Object known = ofTopology
+                ? TopologyView.of(config, true, List.of())
+                : (path.length > 4 ? queries : records).get(path[3]);
         int status = clusterIsDown
                 ? 503
                 : !TOKEN.equals(request.getHeader("Authorization")) ? 401 : known == null ? 404 : 200;

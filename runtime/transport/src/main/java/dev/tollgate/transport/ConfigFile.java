@@ -161,7 +161,8 @@ public final class ConfigFile {
                                         .map(folder -> folder.givenIn(file))
                                         .toList(),
                                 relay.urls(),
-                                relay.scale()));
+                                relay.scale(),
+                                relay.spareUpTo()));
     }
 
     private static String beside(Path file, String path) {

@@ -117,8 +117,13 @@ public record NodeConfig(
      *
      * @param urls of the nodes that it asks about leases, in turn
      * @param scale one byte stands for this many of a reserved rate: 1, but for a testbed
+     * @param spareUpTo the share of a link's rate that spare bytes may fill, or null for all that is not headers
      */
-    public record Relay(List<ExposedFolder> folders, List<String> urls, double scale) {
+    public record Relay(
+            List<ExposedFolder> folders,
+            List<String> urls,
+            double scale,
+            @Nullable Double spareUpTo) {
         public Relay {
             Fields.noNulls("folders", folders);
             if (Fields.noNulls("urls", urls).isEmpty()) {
@@ -126,6 +131,14 @@ public record NodeConfig(
             }
             if (!(scale >= 1)) {
                 throw new InvalidInputException("scale", "must be at least 1. Give 1 on real links.");
+            }
+            checkSpareUpTo(spareUpTo);
+        }
+
+        public static void checkSpareUpTo(@Nullable Double share) {
+            if (share != null && !(share >= 0 && share <= 1)) {
+                throw new InvalidInputException(
+                        "spare_up_to", "is " + share + ". Give a share of a link, from 0 to 1.");
             }
         }
     }

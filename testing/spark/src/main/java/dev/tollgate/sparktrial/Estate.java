@@ -118,7 +118,8 @@ final class Estate {
                         links,
                         "tenants",
                         List.of(Map.of("name", SMALL_TENANT, "max_cores", 2))));
-        Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), Map.of("folders", folders));
+        // The trials catch transfers halfway, and check each link against its reserved rate, so they run without spare.
+        Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), Map.of("folders", folders, "spare_up_to", 0));
     }
 
     void tollgate(Object... arguments) {

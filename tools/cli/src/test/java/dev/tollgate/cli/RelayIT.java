@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A file at d is read at a, on a real cluster with the emulated WAN. */
+/** A file at d is read at a, on a real cluster with the emulated WAN. Spare is off, so the reserved rate is a ceiling. */
 @Timeout(300)
 class RelayIT {
     private static final int BYTES = 2_000_000;
@@ -41,10 +41,12 @@ class RelayIT {
         Files.write(exposed.resolve("file"), data);
         Options options = Options.of(Launch.FOUR_SITES)
                 .withScale(1)
-                .withExposure(new Exposure(List.of(
-                        new ExposedFolder("t", "d", exposed.toString(), null, null),
-                        new ExposedFolder(
-                                "later", "d", folder.resolve("not-yet").toString(), null, null))));
+                .withExposure(new Exposure(
+                        List.of(
+                                new ExposedFolder("t", "d", exposed.toString(), null, null),
+                                new ExposedFolder(
+                                        "later", "d", folder.resolve("not-yet").toString(), null, null)),
+                        0.0));
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), options)) {
             String agent = cluster.nodes().node("a-agent-1").url() + "/v1/queries/";
             String relay = cluster.nodes().node("a-relay-1").url() + "/v1/queries/";

@@ -143,7 +143,7 @@ public record Deployment(
                 .filter(other -> member.asksAboutLeases(other.member()))
                 .map(other -> "https://" + other.http())
                 .toList();
-        return new NodeConfig.Relay(exposure.at(member.site()), urls, 1);
+        return new NodeConfig.Relay(exposure.at(member.site()), urls, 1, exposure.spareUpTo());
     }
 
     /** Every name and address by which the node is called. */

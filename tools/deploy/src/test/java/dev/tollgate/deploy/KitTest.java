@@ -73,11 +73,11 @@ class KitTest {
     void aFolderIsOpenToEveryTenantOnlyIfTheOperatorSaysSo() {
         Topology topology = new Topology(List.of(new Site("a", "r", 1, 8)), List.of());
         Hosts hosts = new Hosts(Map.of("a", List.of("a1.test")), Map.of(), false);
-        Exposure unsaid = new Exposure(List.of(new ExposedFolder("d", "a", "/data", null, null)));
+        Exposure unsaid = Exposure.of(List.of(new ExposedFolder("d", "a", "/data", null, null)));
         assertThatThrownBy(() -> new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, unsaid))
                 .hasMessageContaining("who may read d");
 
-        Exposure open = new Exposure(List.of(new ExposedFolder("d", "a", "/data", null, List.of("*"))));
+        Exposure open = Exposure.of(List.of(new ExposedFolder("d", "a", "/data", null, List.of("*"))));
         Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, open);
         assertThat(order.exposure().at("a"))
                 .as("as every release's relay reads it")

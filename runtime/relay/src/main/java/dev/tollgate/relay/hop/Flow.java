@@ -1,5 +1,6 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.relay.link.SpareScheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -15,10 +16,14 @@ final class Flow {
 
     private static final ReadRoute.Tally NO_TALLY = new ReadRoute.Tally(0, 0);
 
+    final boolean hasFloor;
     final Pacer pacer;
     final Window window;
+    final FloorLine floor;
 
     private final Map<String, Receiver> receiversBySite = new HashMap<>(2);
+
+    private SpareScheduler.@Nullable Claim claim;
 
     /** Those sent, and those that open reads have yet to send. */
     private long bytes;
@@ -57,6 +62,16 @@ final class Flow {
     Flow(double bytesPerS) {
         pacer = new Pacer(bytesPerS);
         window = new Window(pacer);
+        floor = new FloorLine(pacer);
+        hasFloor = bytesPerS > 0;
+    }
+
+    /** Its reads share one place in the link's order, so more of them take no more spare. */
+    synchronized SpareScheduler.Claim claimOn(OutgoingLink link, double rank) {
+        if (claim == null) {
+            claim = link.claim(rank);
+        }
+        return claim;
     }
 
     /** Counts a whole answer before its first byte, so that none is cut short for its size. Null if it does not fit. */

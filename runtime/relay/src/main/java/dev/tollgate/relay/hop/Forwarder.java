@@ -42,8 +42,22 @@ public final class Forwarder {
     private final Slots slots;
     private final Flows flows = new Flows();
     private final Neighbours neighbours;
+    private final @Nullable SharedLinks links;
 
+    /** A worker's, which holds each flow to the rate in its route. */
     public Forwarder(Vertx vertx, @Nullable Tls tls, Supplier<NodeConfig> config, Origin origin, Limits limits) {
+        this(vertx, tls, config, origin, limits, null);
+    }
+
+    /** With {@code links}, the rate in a route is a floor, and the rest of each link is shared out. */
+    public Forwarder(
+            Vertx vertx,
+            @Nullable Tls tls,
+            Supplier<NodeConfig> config,
+            Origin origin,
+            Limits limits,
+            @Nullable SharedLinks links) {
+        this.links = links;
         this.vertx = vertx;
         this.tls = tls;
         this.config = config;
@@ -69,7 +83,15 @@ public final class Forwarder {
     private void serve(HttpServerRequest request) {
         try {
             requireOwnName(request);
-            forward(request, routeOf(request));
+            LinkReport report = LinkReport.of(request);
+            if (links != null && report != null) {
+                links.hear(report);
+            }
+            if (request.method().equals(HttpMethod.OPTIONS)) {
+                request.response().setStatusCode(204).end();
+            } else {
+                forward(request, routeOf(request));
+            }
         } catch (ReadRefusal refusal) {
             ReadRefusal.send(refusal, request.response());
         }
@@ -80,7 +102,11 @@ public final class Forwarder {
         Flow flow = flows.acquire(route);
         pump.over().onComplete(over -> flows.release(route));
         Read read = Read.of(request, route, request.path());
-        pump.send(fetch(read, pump.over()).map(content -> counted(content, read, flow)), flow);
+        pump.send(
+                fetch(read, pump.over()).map(content -> counted(content, read, flow)),
+                route,
+                flow,
+                links == null ? null : links.outgoing(route.link()));
     }
 
     /** Gives the read a slot until it is over, whether its reader is at this site or further on. */
@@ -126,7 +152,7 @@ public final class Forwarder {
         try {
             ReadRoute route = ReadRoute.decode(Objects.requireNonNullElse(request.getHeader(ROUTE_HEADER), ""));
             if (route.here().site().equals(config.get().site())
-                    && route.here().bytesPerS() > 0
+                    && (route.here().bytesPerS() > 0 || (links != null && route.rank() != null))
                     && route.at() + 1 < route.stops().size()) {
                 return route;
             }
@@ -155,20 +181,24 @@ public final class Forwarder {
                 .setURI(read.path())
                 .putHeader(ROUTE_HEADER, upstream.encode());
         read.headers().forEach(options::putHeader);
+        boolean mayUseSpare = upstream.rank() != null && !read.headOnly();
+        if (links != null && mayUseSpare) {
+            links.fetching(upstream, options, neighbours, unwanted);
+        }
         return neighbours
                 .request(upstream.here().site(), upstream.here().node(), options)
-                .compose(request -> send(request, unwanted))
+                .compose(request -> send(request, mayUseSpare, unwanted))
                 .recover(fault -> Future.failedFuture(new ReadRefusal(
                         502,
                         config.get().site() + " cannot read from "
                                 + upstream.here().site() + ": " + fault.getMessage())));
     }
 
-    private static Future<Content> send(HttpClientRequest request, Future<Void> unwanted) {
+    private static Future<Content> send(HttpClientRequest request, boolean mayUseSpare, Future<Void> unwanted) {
         Future<Content> content = (request.getMethod().equals(HttpMethod.HEAD)
                         ? request.send()
                         : Receipts.promise(request))
-                .map(Forwarder::content);
+                .map(response -> content(response, mayUseSpare));
         unwanted.onComplete(gone -> {
             if (!content.isComplete()) {
                 request.connection().close();
@@ -177,11 +207,11 @@ public final class Forwarder {
         return content;
     }
 
-    private static Content content(HttpClientResponse response) {
+    private static Content content(HttpClientResponse response, boolean mayUseSpare) {
         Map<String, String> headers = new HashMap<>();
         for (String name : Content.HEADERS) {
             headers.computeIfAbsent(name, response::getHeader);
         }
-        return new Content(response.statusCode(), headers, new UpstreamBody(response));
+        return new Content(response.statusCode(), headers, new UpstreamBody(response, mayUseSpare));
     }
 }

@@ -1,13 +1,7 @@
 package dev.tollgate.relay.hop;
 
 /** A token bucket that holds one flow to its rate on one link. It reads no clock. */
-final class Pacer {
-    /** So that a small read is not spread over the whole of its query's time. */
-    static final int LEAST_BURST_BYTES = 64 << 10;
-
-    /** Makes up for late timers. */
-    private static final double BURST_S = 0.1;
-
+final class Pacer implements Window.Pace {
     private static final int LEAST_CHUNK_BYTES = 1 << 10;
     private static final double CHUNK_S = 0.02;
 
@@ -24,17 +18,19 @@ final class Pacer {
         return (int) Math.max(LEAST_CHUNK_BYTES, Math.min(Pump.MOST_CHUNK_BYTES, bytesPerS * CHUNK_S));
     }
 
-    double burstBytes() {
-        return bytesIn(burstS);
+    @Override
+    public double bytesPerS() {
+        return bytesPerS;
     }
 
-    double bytesIn(double seconds) {
-        return bytesPerS * seconds;
-    }
-
-    /** The last bytes that were taken did not begin to cross the link before that time. */
-    synchronized void countFrom(double startS, long bytes) {
+    @Override
+    public synchronized void countFrom(double startS, long bytes) {
         paidUntilS = Math.max(paidUntilS, startS - burstS + bytes / bytesPerS);
+    }
+
+    /** What {@link #take} would return, without taking. */
+    synchronized double waitS(int bytes, double nowS) {
+        return Math.max(0, Math.max(paidUntilS, nowS - burstS) + bytes / bytesPerS - nowS);
     }
 
     /** The seconds for which these bytes must wait. */

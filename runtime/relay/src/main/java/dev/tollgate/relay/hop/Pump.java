@@ -36,9 +36,6 @@ public final class Pump {
     private long waitingSinceMs = Monotonic.millis();
     private boolean hasStalled;
 
-    /** Null if no receipts come. */
-    private Window.@Nullable Share share;
-
     Pump(Vertx vertx, HttpServerRequest request) {
         loop = vertx.getOrCreateContext();
         this.request = request;
@@ -77,18 +74,14 @@ public final class Pump {
     }
 
     /** To the next stop of a route. */
-    void send(Future<Content> content, Flow flow) {
-        if (Receipts.arePromised(request)) {
-            Window.Share own = flow.window.new Share();
-            share = own;
-            Receipts.listen(request, bytes -> own.hear(bytes, nowS()));
-            over().onComplete(ended -> own.close());
-        }
-        sendPaced(content, flow.pacer);
+    void send(Future<Content> content, ReadRoute route, Flow flow, @Nullable OutgoingLink link) {
+        Passage passage = new Passage(loop, request, route, flow, link);
+        over().onComplete(ended -> passage.close());
+        sendPaced(content, passage);
     }
 
-    private void sendPaced(Future<Content> content, @Nullable Pacer pacer) {
-        content.onComplete(opened -> start(opened, opened.isData() ? pacer : null), fault -> {
+    private void sendPaced(Future<Content> content, @Nullable Passage passage) {
+        content.onComplete(opened -> start(opened, opened.isData() ? passage : null), fault -> {
             hearStatus(ReadRefusal.statusOf(fault));
             over.tryComplete();
             ReadRefusal.send(fault, response);
@@ -126,7 +119,7 @@ public final class Pump {
         }
     }
 
-    private void start(Content content, @Nullable Pacer pacer) {
+    private void start(Content content, @Nullable Passage passage) {
         stopWaiting();
         hearStatus(content.status());
         over().onComplete(ended -> content.body().close());
@@ -134,12 +127,8 @@ public final class Pump {
             response.setStatusCode(content.status()).headers().setAll(content.headers());
             // A reader learns at once that its file exists, however slowly the bytes come.
             response.writeHead();
-            new Transfer(content.body(), pacer).proceed();
+            new Transfer(content.body(), passage).proceed();
         }
-    }
-
-    private static double nowS() {
-        return System.nanoTime() / 1e9;
     }
 
     /**
@@ -148,12 +137,12 @@ public final class Pump {
      */
     private final class Transfer {
         private final Body body;
-        private final @Nullable Pacer pacer;
+        private final @Nullable Passage passage;
         private Buffer unsent = Buffer.buffer();
 
-        Transfer(Body body, @Nullable Pacer pacer) {
+        Transfer(Body body, @Nullable Passage passage) {
             this.body = body;
-            this.pacer = pacer;
+            this.passage = passage;
         }
 
         void proceed() {
@@ -164,7 +153,7 @@ public final class Pump {
                 offer();
             } else {
                 waitingSinceMs = Monotonic.millis();
-                body.next(pacer == null ? MOST_CHUNK_BYTES : pacer.chunkBytes())
+                body.next(passage == null ? MOST_CHUNK_BYTES : passage.chunkBytes())
                         .onComplete(this::take, fault -> abort("its source failed: " + fault.getMessage()));
             }
         }
@@ -180,25 +169,15 @@ public final class Pump {
         }
 
         private void offer() {
-            int wanted = unsent.length();
-            int bytes = share == null ? wanted : share.room(wanted, () -> loop.runOnContext(now -> proceed()));
-            if (bytes == 0) {
-                return;
-            }
-            double waitS = pacer == null ? 0 : pacer.take(bytes, nowS());
-            if (waitS > 0) {
-                loop.owner().setTimer((long) Math.ceil(1000 * waitS), timer -> write(bytes));
+            if (passage == null) {
+                loop.runOnContext(now -> write(unsent.length()));
             } else {
-                loop.runOnContext(now -> write(bytes));
+                passage.ask(unsent.length(), this::write);
             }
         }
 
         private void write(int bytes) {
             if (over().isComplete()) {
-                return;
-            }
-            if (share != null && !share.trySend(bytes, nowS())) {
-                offer();
                 return;
             }
             Buffer part = unsent.slice(0, bytes);

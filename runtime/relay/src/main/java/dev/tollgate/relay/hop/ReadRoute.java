@@ -6,6 +6,7 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.model.Resource;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +14,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flow reads of one flow share its rate on each link
  * @param tenant whose share of each node's reads it counts against
+ * @param rank lower ones have a link's spare bandwidth first. Null gets none: from a worker, or by way of a relay that knows no spare.
  * @param tally null from a worker, or by way of a relay of the last release
  * @param at the stop that is asked now
  */
 public record ReadRoute(
-        String flow, @Nullable String tenant, @Nullable Tally tally, List<Stop> stops, int at) {
+        String flow,
+        @Nullable String tenant,
+        @Nullable Double rank,
+        @Nullable Tally tally,
+        List<Stop> stops,
+        int at) {
     /**
      * One site of a route.
      *
      * @param node null for the site's relay
-     * @param bytesPerS the flow's rate on the link to the next stop
+     * @param bytesPerS the flow's floor on the link to the next stop
      * @param allowance on that link, or at the last stop that of its site. Null is no limit.
      */
     public record Stop(
@@ -48,11 +55,15 @@ public record ReadRoute(
 
     /** As its last stop sees it. */
     public static ReadRoute of(String flow, @Nullable String tenant, List<Stop> stops) {
-        return new ReadRoute(flow, tenant, null, stops, stops.size() - 1);
+        return new ReadRoute(flow, tenant, null, null, stops, stops.size() - 1);
+    }
+
+    public ReadRoute ranked(double other) {
+        return new ReadRoute(flow, tenant, other, tally, stops, at);
     }
 
     public ReadRoute tallied(Tally other) {
-        return new ReadRoute(flow, tenant, other, stops, at);
+        return new ReadRoute(flow, tenant, rank, other, stops, at);
     }
 
     public List<String> sites() {
@@ -73,16 +84,26 @@ public record ReadRoute(
 
     /** The one that leaves this stop. */
     String link() {
-        return Resource.linkName(here().site, next().site);
+        return linkFrom(at);
+    }
+
+    /** From the first stop to the next. */
+    List<String> linksSoFar() {
+        return IntStream.rangeClosed(0, at).mapToObj(this::linkFrom).toList();
+    }
+
+    private String linkFrom(int stop) {
+        return Resource.linkName(stops.get(stop).site, stops.get(stop + 1).site);
     }
 
     /** As the stop that is asked knows it. */
     Slots.Owner owner() {
-        return new Slots.Owner(requireNonNullElse(tenant, ""), flow);
+        return new Slots.Owner(
+                requireNonNullElse(tenant, ""), flow, here().bytesPerS > 0, requireNonNullElse(rank, 0.0));
     }
 
     ReadRoute upstream() {
-        return new ReadRoute(flow, tenant, tally, stops, at - 1);
+        return new ReadRoute(flow, tenant, rank, tally, stops, at - 1);
     }
 
     String encode() {

@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that a node serves at once. Anyone may fill it. Once it is full, a new read takes the place of the newest
- * read of the tenant that has most, or else of its own tenant's query that has most.
+ * read of the tenant that has most, or else of its own tenant's query that has most. But a query with a floor first takes
+ * the place of one with none, and never gives its own up to one.
  */
 public final class Slots {
     /** The query that a read is for. */
-    public record Owner(String tenant, String query) {}
+    public record Owner(String tenant, String query, boolean hasFloor, double rank) {}
 
     /** {@code stop} ends the read when its place is taken. */
     record Slot(Owner owner, Runnable stop) {
@@ -39,7 +40,7 @@ public final class Slots {
     /** False if the node is full, and this read's tenant and query have their shares. */
     synchronized boolean tryTake(Slot slot) {
         if (oldestFirst.size() >= size) {
-            Slot displaced = beyondItsShare(oldestFirst, slot);
+            Slot displaced = toDisplaceFor(slot);
             if (displaced == null) {
                 return false;
             }
@@ -51,6 +52,17 @@ public final class Slots {
 
     synchronized void release(Slot slot) {
         oldestFirst.remove(slot);
+    }
+
+    private @Nullable Slot toDisplaceFor(Slot slot) {
+        List<Slot> onSpare =
+                oldestFirst.stream().filter(open -> !open.owner.hasFloor).toList();
+        if (onSpare.isEmpty()) {
+            return slot.owner.hasFloor ? beyondItsShare(oldestFirst, slot) : null;
+        }
+        return slot.owner.hasFloor
+                ? Collections.max(onSpare, Comparator.comparingDouble(open -> open.owner.rank))
+                : beyondItsShare(onSpare, slot);
     }
 
     private static @Nullable Slot beyondItsShare(List<Slot> open, Slot slot) {

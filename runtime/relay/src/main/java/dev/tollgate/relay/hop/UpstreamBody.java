@@ -1,5 +1,6 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.relay.link.ReceiveWindow;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -24,6 +25,8 @@ final class UpstreamBody implements Body {
 
     private final HttpClientResponse response;
     private final Receipts receipts;
+    private final boolean mayUseSpare;
+    private final int roomBytes;
     private final Queue<Buffer> pieces = new ArrayDeque<>();
     private int queuedBytes;
     private long unheardBytes;
@@ -33,7 +36,9 @@ final class UpstreamBody implements Body {
     private @Nullable Throwable broken;
     private boolean ended;
 
-    UpstreamBody(HttpClientResponse response) {
+    UpstreamBody(HttpClientResponse response, boolean mayUseSpare) {
+        this.mayUseSpare = mayUseSpare;
+        roomBytes = mayUseSpare ? ReceiveWindow.ROOM_BYTES : Pump.MOST_CHUNK_BYTES;
         String length = response.getHeader("Content-Length");
         unheardBytes = length == null ? Long.MAX_VALUE : Long.parseLong(length);
         this.response = response;
@@ -50,7 +55,7 @@ final class UpstreamBody implements Body {
         pieces.add(piece);
         queuedBytes += piece.length();
         unheardBytes -= piece.length();
-        if (queuedBytes > Pump.MOST_CHUNK_BYTES && unheardBytes > LAST_BYTES) {
+        if (queuedBytes > roomBytes && unheardBytes > LAST_BYTES) {
             paused = true;
             response.pause();
         }
@@ -82,7 +87,10 @@ final class UpstreamBody implements Body {
             return;
         }
         Buffer chunk = join();
-        if (paused && queuedBytes < Pump.MOST_CHUNK_BYTES) {
+        if (mayUseSpare && broken == null) {
+            receipts.countTaken(chunk.length());
+        }
+        if (paused && queuedBytes < roomBytes) {
             paused = false;
             response.resume();
         }

@@ -7,7 +7,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a flow from running ahead of its {@link Receipts}. What is written into a cut link, or to a stalled reader, waits in
+ * Keeps a flow, or a whole link, from running ahead of its {@link Receipts}. What is written into a cut link, or to a stalled reader, waits in
  * buffers that later empty at the link's speed, so it must be no more than a burst. It reads no clock.
  *
  * <p>A receipt for one write vouches for the link up to that write, whichever read it belongs to. So a read that is stalled,
@@ -23,13 +23,31 @@ final class Window {
     /** It takes the flow's bytes from {@code start} to {@code end}, and its read's up to {@code readEnd}. */
     private record Write(long start, long end, long readEnd, double atS) {}
 
-    private final Pacer pacer;
+    /** What holds the bytes to their rate. */
+    interface Pace {
+        /** So that a small read is not spread over the whole of its query's time. */
+        int LEAST_BURST_BYTES = 64 << 10;
+
+        /** Makes up for late timers. */
+        double BURST_S = 0.1;
+
+        double bytesPerS();
+
+        /** The last bytes that were taken did not begin to cross the link before that time. */
+        void countFrom(double startS, long bytes);
+
+        default double burstBytes() {
+            return Math.max(LEAST_BURST_BYTES, BURST_S * bytesPerS());
+        }
+    }
+
+    private final Pace pacer;
     private final Set<Share> waiting = new LinkedHashSet<>();
     private long sentBytes;
     private long confirmedBytes;
     private double quickestReceiptS = Double.POSITIVE_INFINITY;
 
-    Window(Pacer pacer) {
+    Window(Pace pacer) {
         this.pacer = pacer;
     }
 
@@ -59,10 +77,24 @@ final class Window {
                 if (room(bytes) < bytes) {
                     return false;
                 }
+                send(bytes, nowS);
+                return true;
+            }
+        }
+
+        /** Counts bytes that go whether or not there is room. */
+        void send(int bytes, double nowS) {
+            synchronized (Window.this) {
                 readBytes += bytes;
                 unheard.add(new Write(sentBytes, sentBytes + bytes, readBytes, nowS));
                 sentBytes += bytes;
-                return true;
+            }
+        }
+
+        /** The read sends bytes that its receipts count, and this window does not. */
+        void skip(int bytes) {
+            synchronized (Window.this) {
+                readBytes += bytes;
             }
         }
 
@@ -110,11 +142,11 @@ final class Window {
 
     /** One burst. A long link needs more to carry its rate: what it holds, and some for late receipts. */
     private double sizeBytes() {
-        return Math.max(pacer.burstBytes(), pacer.bytesIn(roundTripS()) + pacer.burstBytes() / 2);
+        return Math.max(pacer.burstBytes(), pacer.bytesPerS() * roundTripS() + pacer.burstBytes() / 2);
     }
 
     /** The least that has been seen, since the others include waits in the buffers. */
-    private double roundTripS() {
+    synchronized double roundTripS() {
         return quickestReceiptS <= LONGEST_ROUND_TRIP_S ? quickestReceiptS : 0;
     }
 }

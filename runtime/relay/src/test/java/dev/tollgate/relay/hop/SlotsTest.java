@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SlotsTest {
-    /** A read is its tenant's letter and its query's digit. The outcome is the place of the read that was stopped. */
+    /** A read is its tenant's letter and its query's digit, in capitals if it has no floor. The digit is also its rank. The outcome is the place of the read that was stopped. */
     @ParameterizedTest
     @CsvSource({
         "a1 a1 a1, a1, taken",
@@ -21,7 +22,13 @@ class SlotsTest {
         "a1 a1 b1 c1, b1, refused",
         "a1 a1 b1 b1, b2, 3",
         "a1 a2 a3 a4, a5, refused",
-        "a1 b1 c1 d1, e1, refused"
+        "a1 b1 c1 d1, e1, refused",
+        "a1 A2 A4 A3, a5, 2",
+        "a1 b1 c1 D1, e1, 3",
+        "a1 a1 a1 a1, B1, refused",
+        "a1 a1 a1 B1, C1, refused",
+        "a1 a1 B1 B1, C1, 3",
+        "A1 A1 A1 A1, A2, 3"
     })
     void aFullNodeMakesRoomForWhoeverHasLess(String open, String asking, String outcome) {
         Slots slots = new Slots(4);
@@ -39,6 +46,7 @@ class SlotsTest {
     }
 
     private static Slots.Slot slot(String read, Runnable stop) {
-        return new Slots.Slot(new Slots.Owner(read.substring(0, 1), read), stop);
+        String query = read.toLowerCase(Locale.ROOT);
+        return new Slots.Slot(new Slots.Owner(query.substring(0, 1), query, query.equals(read), read.charAt(1)), stop);
     }
 }

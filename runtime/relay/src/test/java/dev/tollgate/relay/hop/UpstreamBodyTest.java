@@ -56,7 +56,7 @@ class UpstreamBodyTest {
 
     private Body open(int bytes) {
         return onLoop(() -> client.request(HttpMethod.GET, port, "127.0.0.1", "/" + bytes)
-                .compose(request -> request.send().map(UpstreamBody::new)));
+                .compose(request -> request.send().map(response -> new UpstreamBody(response, false))));
     }
 
     private <T> T onLoop(Supplier<Future<T>> step) {

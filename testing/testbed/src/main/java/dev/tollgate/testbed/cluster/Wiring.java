@@ -102,7 +102,7 @@ final class Wiring {
                 .filter(other -> member.asksAboutLeases(other.getKey()))
                 .map(other -> "http://" + other.getValue().http())
                 .toList();
-        return new NodeConfig.Relay(exposure.at(member.site()), urls, plan.scale());
+        return new NodeConfig.Relay(exposure.at(member.site()), urls, plan.scale(), exposure.spareUpTo());
     }
 
     /** Agents talk to one another only over a link. Leaving out the other pairs saves most of a large estate's gates. */

@@ -5,6 +5,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,10 +13,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The folders that an estate's relays serve. An estate that has this has a relay at every site. */
-public record Exposure(List<ExposedFolder> folders) {
+/**
+ * The folders that an estate's relays serve. An estate that has this has a relay at every site.
+ *
+ * @param spareUpTo as in {@link NodeConfig.Relay}
+ */
+public record Exposure(
+        List<ExposedFolder> folders, @Nullable Double spareUpTo) {
     public Exposure {
+        NodeConfig.Relay.checkSpareUpTo(spareUpTo);
         if (folders == null || folders.stream().anyMatch(Objects::isNull)) {
             throw new InvalidInputException("folders", "is required. List each with its name, site and path.");
         }
@@ -27,10 +35,14 @@ public record Exposure(List<ExposedFolder> folders) {
         }
     }
 
+    public static Exposure of(List<ExposedFolder> folders) {
+        return new Exposure(folders, null);
+    }
+
     public static Exposure read(Path file) throws IOException {
-        return new Exposure(Documents.read(file, Exposure.class).folders.stream()
-                .map(folder -> folder.givenIn(file))
-                .toList());
+        Exposure given = Documents.read(file, Exposure.class);
+        return new Exposure(
+                given.folders.stream().map(folder -> folder.givenIn(file)).toList(), given.spareUpTo);
     }
 
     public void check(Topology topology) {
