@@ -139,6 +139,8 @@ then silence its owner, and which lose the amending cell while it is silent, rai
 Seeds 9287145 and 9288783, of 100,000, failed `LoansAgree`, and the check was wrong. It let an owner take a loan back unasked only from a stopped cell,
 but a cell that is fenced by mistake runs on. A write-off nearly always empties its loan first; here the last pin ended within the 5 s between write-offs, so the fence did.
 The check now allows that only for the whole loan, 60 s or more after the owner logged the fence. `LoansCoverPromises` still checks that no holder relies on it.
+Later changes moved both seeds off that race, even without jobs, and their test did not notice, since it asked only for no failure.
+`MistakenFenceTest` now also scripts the race: of 17 leases from 30 to 124 s, those of 91 to 93 s met it.
 
 ## Results of the scripted scenarios and the loan model
 
