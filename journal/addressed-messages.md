@@ -31,8 +31,8 @@ second case, everything is dropped but `WhoLeads`, which carries what the sender
 empty disks, after which its generation is new: the generation travels with the furthest commit seen, and an override begins a later block of terms. A restore as a new
 generation can do the same, and messages that were addressed to the old log will not reach the new one.
 
-An upgraded cluster has no ID in its files, so the raise to level 3 logs one. It is the first cell's generation and not a fresh number, because a raise can be lost with a fenced
-cell or in a restore after agents have learnt of it, and the second raise must agree. Nodes keep it in `NAME.seen.found`, in longer lines that are written only once there is no way back.
+An upgraded cluster has no ID in its files, so the raise to level 3 logs one. A raise can be lost after agents have learnt of it, and the second must agree. At first I relied
+on the first cell's generation for that, which [an override changes](bug-NEW490-second-cluster-id.md). Now the raise asks the nodes. They keep the ID in `NAME.seen.found`, in longer lines that are written only once there is no way back.
 
 What either side does not know yet is not compared. To refuse instead would cost seconds of unanswered probes as the level rises, and would gain nothing: a node that knows no ID
 learns one from the addresses in its own `peers`, and would pass on its second try.

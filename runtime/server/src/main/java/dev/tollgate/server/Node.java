@@ -109,12 +109,7 @@ public final class Node implements AutoCloseable {
         if (replica != null) {
             new Standby(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
         }
-        new FeatureUpgrade(
-                        config,
-                        cluster,
-                        switchboard,
-                        () -> replica != null && config.name().equals(replica.leader()))
-                .start(loops.vertx());
+        new FeatureUpgrade(config, cluster, switchboard, replica).start(loops.vertx());
         file.follow(changed -> {
             Peers peers = new Peers(changed);
             switchboard.usePeers(peers);

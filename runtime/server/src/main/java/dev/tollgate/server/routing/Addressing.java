@@ -116,7 +116,8 @@ final class Addressing {
                 : Recipient.atSite(cluster(), self.name(), self.site());
     }
 
-    private @Nullable String cluster() {
+    @Nullable
+    String cluster() {
         LocalReplica local = replica;
         ClusterConfig logged = local == null ? null : local.config();
         if (logged != null) {

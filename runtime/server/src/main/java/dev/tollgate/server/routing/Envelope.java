@@ -64,7 +64,7 @@ public sealed interface Envelope {
      *
      * @param featureLevel the highest that the sender can run
      * @param seen the furthest that the sender has seen the cell commit
-     * @param startingIn from a replica that has just started, to any node: its cell, about which it wants to be asked
+     * @param startingIn from a replica that has just started or would raise the level, to any node: its cell, about which it wants to be asked
      * @param heapBytes the most heap that the sender may use
      * @param recalled it saw that before it last started, so its own disk may have gone back in time since
      */

@@ -47,7 +47,7 @@ public final class Switchboard implements Agent.Network {
 
     private final BulkyMessages unsent = new BulkyMessages(Math.max(64 << 20, HEAP_BYTES / 8));
 
-    private final ReportedLevels levels = new ReportedLevels();
+    private final UpgradeReports reports = new UpgradeReports();
 
     private final WitnessCall witnessCall = new WitnessCall();
 
@@ -150,15 +150,19 @@ public final class Switchboard implements Agent.Network {
     public void serveAsReplica(int cell, LocalReplica replica) {
         addressing.follow(replica);
         desk = new ReplicaHandler(config.name(), cell, replica);
-        Envelope call = new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, cell, HEAP_BYTES, false);
         witnessCall.start(
                 loops.vertx(),
                 () -> peers.serving().stream()
                         .filter(peer -> !Objects.equals(peer.cell(), config.cell()))
                         .toList(),
                 replica::otherSites,
-                node -> send(node, call),
+                node -> call(node, cell),
                 replica::witnessesHeard);
+    }
+
+    /** Has that node ask this replica who leads, and so tell what it knows. */
+    public void call(String node, int ownCell) {
+        send(node, new Envelope.WhoLeads(config.name(), FeatureLevel.LATEST, null, ownCell, HEAP_BYTES, false));
     }
 
     public void usePeers(Peers changed) {
@@ -219,9 +223,15 @@ public final class Switchboard implements Agent.Network {
         mesh.sendToAny(agents, address, agent -> addressing.to(agent, envelope));
     }
 
-    /** The other replicas and agents that have not lately reported that they can run the level. */
-    public List<NodeConfig.Peer> peersBelow(int featureLevel) {
-        return levels.below(featureLevel, peers.serving(), Monotonic.millis());
+    /** The other replicas and agents that have not reported, lately and since then, that they can run the level. */
+    public List<NodeConfig.Peer> peersBelow(int featureLevel, long sinceMs) {
+        return reports.below(featureLevel, peers.serving(), sinceMs, Monotonic.millis());
+    }
+
+    /** The ID that this node has, or else the one that the other replicas and agents have reported. */
+    public @Nullable String clusterIdInUse() {
+        String own = addressing.cluster();
+        return own != null ? own : reports.clusterIdOf(peers.serving());
     }
 
     public long openCalls() {
@@ -245,6 +255,7 @@ public final class Switchboard implements Agent.Network {
     /** The only way in from the mesh. */
     private void unpack(Packet packet, Connection<Packet> from) {
         if (addressing.accepts(packet)) {
+            noteReport(packet);
             receive(packet.envelope(), (answer, left) -> from.send(addressing.answer(packet, answer), left));
             return;
         }
@@ -254,11 +265,16 @@ public final class Switchboard implements Agent.Network {
         }
     }
 
+    private void noteReport(Packet packet) {
+        if (packet.envelope() instanceof Envelope.WhoLeads question && question.node() != null) {
+            Packet.Header header = packet.header();
+            String clusterId = header == null ? null : header.to().cluster();
+            reports.heard(question.node(), question.featureLevel(), clusterId, Monotonic.millis());
+        }
+    }
+
     private void receive(Envelope envelope, WayBack back) {
         ReplicaHandler replica = desk;
-        if (envelope instanceof Envelope.WhoLeads question && question.node() != null) {
-            levels.heard(question.node(), question.featureLevel(), Monotonic.millis());
-        }
         if (envelope instanceof Envelope.Reply reply) {
             routes.get(reply.cell()).finish(reply);
         } else if (envelope instanceof Envelope.Declined declined) {
