@@ -47,11 +47,11 @@ final class LinkLoad implements AutoCloseable {
         return System.nanoTime() / 1e9;
     }
 
-    /** For a day, at a rate that is fully reserved. A higher value gives a lower rank. */
+    /** For a day, at a rate that is fully reserved. A higher value gives a lower rank. No route may pass b. */
     void admit(String id, String from, String to, double bytesPerS, double value) throws Exception {
         String query = """
                 {"duration_s": 86400, "lease_s": 3600, "max_wait_s": 60, "value": %s, "compute_sites": ["%s"],
-                 "inputs": [{"sites": ["%s"], "gb": %s, "cores": 1}]}""".formatted(value, to, from, bytesPerS * 86400 / 1e9);
+                 "inputs": [{"sites": ["%s"], "gb": %s, "cores": 1, "allowed_sites": ["a", "c", "d"]}]}""".formatted(value, to, from, bytesPerS * 86400 / 1e9);
         URI uri = URI.create(cluster.nodes().node(to + "-agent-1").url() + "/v1/queries/" + id + "?timeout_s=60");
         HttpRequest request = HttpRequest.newBuilder(uri)
                 .PUT(HttpRequest.BodyPublishers.ofString(query))

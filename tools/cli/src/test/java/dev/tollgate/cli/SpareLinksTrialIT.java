@@ -143,7 +143,6 @@ class SpareLinksTrialIT {
         return cluster;
     }
 
-    /** The link from b to c is too dear for any query. */
     private static Topology topology(double bytesPerS) {
         double gbps = bytesPerS * 8 / 1e9;
         return new Topology(
