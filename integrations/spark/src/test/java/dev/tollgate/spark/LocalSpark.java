@@ -1,6 +1,7 @@
 package dev.tollgate.spark;
 
 import dev.tollgate.ports.Ports;
+import dev.tollgate.spark.files.DriverReads;
 import dev.tollgate.spark.settings.Settings;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,9 +31,11 @@ public final class LocalSpark {
     static SparkSession withRules(Path lake, Map<String, String> more) {
         SparkConf conf = settings(lake);
         more.forEach(conf::set);
-        return builder(
-                        lake.resolve("own"),
-                        extensions -> Rules.addTo(extensions, Settings.of(conf).folders()))
+        Settings settings = Settings.of(conf);
+        return builder(lake.resolve("own"), extensions -> {
+                    DriverReads.addTo(extensions, settings);
+                    Rules.addTo(extensions, settings.folders());
+                })
                 .config(conf)
                 .getOrCreate();
     }

@@ -70,6 +70,9 @@ public record DriverReads(SparkSession session, Settings settings) {
         if (plan.analyzed()) {
             return plan;
         }
+        if (!settings.folders().residency().allows(settings.home())) {
+            new DeltaLogs(session).namedBy(plan).forEach(path -> checkOpening("delta", false, path));
+        }
         if (plan instanceof UnresolvedDataSource source) {
             Stream.concat(Scala.list(source.paths()).stream(), pathIn(source.options()))
                     .forEach(path -> checkOpening(
@@ -136,7 +139,8 @@ public record DriverReads(SparkSession session, Settings settings) {
         if (OPEN_NOTHING.contains(format) || (infers && hasSchema)) {
             return;
         }
-        Residency rows = under(path);
+        // Delta takes a version or a time from the end of a path.
+        Residency rows = under(path).and(under(path.replaceFirst("@([vV]\\d+|\\d{17})$", "")));
         if (!rows.allowsAll(INFER_FROM_ROWS.contains(format) ? settings.sites().keySet() : Set.of(settings.home()))) {
             throw new PlacementException(rows
                     + (infers

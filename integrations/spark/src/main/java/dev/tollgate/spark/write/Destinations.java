@@ -8,6 +8,8 @@ import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.jdbc.JdbcOptionsInWrite;
+import org.apache.spark.sql.execution.datasources.jdbc.JdbcRelationProvider;
+import org.apache.spark.sql.execution.datasources.jdbc.JdbcUtils;
 import org.apache.spark.sql.execution.datasources.v2.AppendDataExecV1;
 import org.apache.spark.sql.execution.datasources.v2.AtomicCreateTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableAsSelectExec;
@@ -39,9 +44,11 @@ import org.apache.spark.sql.execution.datasources.v2.CreateTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.CreateTableExec;
 import org.apache.spark.sql.execution.datasources.v2.ReplaceTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
+import org.apache.spark.sql.jdbc.JdbcDialects;
 import org.apache.spark.sql.sources.CreatableRelationProvider;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import scala.Option;
+import scala.collection.immutable.Map;
 
 /** Refuses a write that goes where this driver may not write, or that could change something before it is admitted. */
 public record Destinations(SparkSession session, Folders folders) {
@@ -55,6 +62,7 @@ public record Destinations(SparkSession session, Folders folders) {
         checkChanges(changes.of(command));
         changes.moves(command).forEach(this::checkMove);
         changes.analyzed(command).forEach(this::checkStatistics);
+        changes.converted(command).forEach(this::checkConverted);
         folders.checkVisible(changes.searched(command).map(path -> Plans.qualified(path, conf())), conf());
         if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
             throw changesFirst(command.nodeName());
@@ -69,12 +77,12 @@ public record Destinations(SparkSession session, Folders folders) {
             changes.created(replace.catalog(), replace.ident(), replace.tableSpec())
                     .forEach(this::checkPath);
         } else if (command instanceof CreateTableExec create && isDelta(create.tableSpec())) {
-            // To name a table that is already there writes nothing.
+            // To name a table that is already there writes nothing, but opens its log.
             checkChanges(changes.created(create.catalog(), create.identifier(), create.tableSpec())
-                    .filter(table -> !hasDeltaLog(table)));
+                    .filter(table -> !residencyUnder(table).allows(folders.home()) || !hasDeltaLog(table)));
         } else if (command instanceof ExecutedCommandExec run
                 && run.cmd() instanceof CreateDataSourceTableAsSelectCommand create) {
-            checkCreation(create.table());
+            checkCreation(create.table(), create.mode());
         } else if (command instanceof ExecutedCommandExec run
                 && run.cmd() instanceof InsertIntoDataSourceCommand insert) {
             if (insert.overwrite()
@@ -95,6 +103,9 @@ public record Destinations(SparkSession session, Folders folders) {
                 throw changesFirst("A write in " + save.mode() + " mode to this source");
             }
             checkPath(save.options().get("path"));
+            if (save.dataSource() instanceof JdbcRelationProvider) {
+                checkDatabaseHas(save.options());
+            }
         } else if (command instanceof ExecutedCommandExec run
                 && DELTA_CHANGES.matcher(run.cmd().getClass().getName()).matches()) {
             checkTarget(run.cmd());
@@ -104,8 +115,9 @@ public record Destinations(SparkSession session, Folders folders) {
     /** {@code DeltaTable.convertToDelta} runs its command with no plan. Before it writes, it has Spark analyze the table's name. */
     public void checkConversion(LogicalPlan unresolved) {
         if (unresolved instanceof UnresolvedRelation table && DeltaWrite.isConverting()) {
-            checkChanges(new FileChanges(session.sessionState().catalog())
-                    .folderOf(Scala.list(table.multipartIdentifier())));
+            new FileChanges(session.sessionState().catalog())
+                    .foldersOf(Scala.list(table.multipartIdentifier()))
+                    .forEach(this::checkConverted);
         }
     }
 
@@ -188,12 +200,15 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     /** Spark makes a new table by an overwrite, whatever the mode. One of files is a command of its own, and is checked then. */
-    private void checkCreation(CatalogTable table) {
+    private void checkCreation(CatalogTable table, SaveMode mode) {
         Class<?> source = DataSource.lookupDataSource(
                 table.provider().get(), session.sessionState().conf());
         if (CreatableRelationProvider.class.isAssignableFrom(source)
                 && !session.sessionState().catalog().tableExists(table.identifier())) {
             throw changesFirst("A write to a new table of " + table.provider().get());
+        }
+        if (source == JdbcRelationProvider.class && mode == SaveMode.Append) {
+            checkDatabaseHas(table.storage().properties());
         }
     }
 
@@ -212,7 +227,7 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     private void checkMove(FileChanges.Move move) {
-        Residency rows = folders.residencyUnder(Plans.qualified(move.from(), conf()));
+        Residency rows = residencyUnder(move.from());
         if (!rows.isAnywhere()) {
             folders.checkWrite(Plans.qualified(move.to(), conf()), rows);
         }
@@ -220,12 +235,40 @@ public record Destinations(SparkSession session, Folders folders) {
 
     /** A driver at any site may share the catalog. */
     private void checkStatistics(Path table) {
-        Residency values =
-                folders.residencyUnder(Plans.qualified(table, conf())).ofAggregates();
+        Residency values = residencyUnder(table).ofAggregates();
         if (!values.isAnywhere()) {
             throw new PlacementException(values + " Tollgate cannot follow their least and greatest values into the"
                     + " catalog. Analyze the table without its columns.");
         }
+    }
+
+    /** Delta reads the footers with no scan, and its log has the rules of the table's own folder. */
+    private void checkConverted(Path folder) {
+        checkChanges(Stream.of(folder));
+        Residency values = residencyUnder(folder);
+        if (!values.isAnywhere()) {
+            throw new PlacementException(values + " Tollgate cannot follow their least and greatest values into"
+                    + " Delta's log. Keep the table as it is.");
+        }
+    }
+
+    /** Spark creates a missing table before it starts the job that appends to it. */
+    private static void checkDatabaseHas(Map<String, String> options) {
+        var table = new JdbcOptionsInWrite(options);
+        try (Connection database =
+                JdbcDialects.get(table.url()).createConnectionFactory(table).apply(-1)) {
+            if (!JdbcUtils.tableExists(database, table)) {
+                throw new PlacementException(
+                        "The database shows no table " + table.table() + ". Spark would create it"
+                                + " before Tollgate has admitted the query, and a refusal could not undo that. Create the table first.");
+            }
+        } catch (SQLException failure) {
+            throw new PlacementException("Tollgate cannot tell whether " + table.table() + " exists.", failure);
+        }
+    }
+
+    private Residency residencyUnder(Path path) {
+        return folders.residencyUnder(Plans.qualified(path, conf()));
     }
 
     private void checkPath(Option<String> path) {

@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.TableSpec;
 import org.apache.spark.sql.connector.catalog.CatalogPlugin;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
@@ -50,6 +51,8 @@ record FileChanges(SessionCatalog catalog) {
     /** Those that neither only read, nor are checked as writes. */
     private static final Pattern DELTA_UPKEEP = Pattern.compile("io\\.delta\\..*|org\\.apache\\.spark\\.sql\\.delta\\."
             + "(?!commands\\.(Describe|Show|DeleteCommand|UpdateCommand|MergeIntoCommand)).*");
+
+    private static final String DELTA_CONVERSION = "org.apache.spark.sql.delta.commands.ConvertToDeltaCommand";
 
     record Move(Path from, Path to) {}
 
@@ -123,10 +126,22 @@ record FileChanges(SessionCatalog catalog) {
                 : Stream.empty();
     }
 
-    /** The folder of a table that is named by its path, or in Spark's own catalog. */
-    Stream<Path> folderOf(List<String> name) {
+    /** The folders from whose files a command copies each column's least and greatest value into a new Delta log. */
+    Stream<Path> converted(SparkPlan command) {
+        return command instanceof ExecutedCommandExec run
+                        && run.cmd().getClass().getName().equals(DELTA_CONVERSION)
+                        && ((LogicalPlan) run.cmd()).productElement(0) instanceof TableIdentifier name
+                ? foldersOf(Scala.list(name.nameParts()))
+                : Stream.empty();
+    }
+
+    /** The folders of a table that is named by its path, or in Spark's own catalog. */
+    Stream<Path> foldersOf(List<String> name) {
         String database = name.size() == 1 ? null : name.get(name.size() - 2);
-        return named(new TableIdentifier(name.get(name.size() - 1), Option.apply(database)));
+        String last = name.get(name.size() - 1);
+        return last.contains("/")
+                ? Stream.of(new Path(last))
+                : table(new TableIdentifier(last, Option.apply(database))).flatMap(this::whole);
     }
 
     /** An external table's files outlive it. */

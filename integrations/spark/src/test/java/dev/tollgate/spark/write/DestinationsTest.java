@@ -26,6 +26,7 @@ import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.jdbc.JDBCOptions;
+import org.apache.spark.sql.execution.datasources.jdbc.JdbcRelationProvider;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTable;
 import org.apache.spark.sql.types.StructType;
@@ -40,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Map$;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** The database {@code copied} is kept at fra and sin, and {@code own} at fra alone. The driver is at fra. */
 class DestinationsTest {
@@ -201,6 +203,21 @@ class DestinationsTest {
                 .hasMessageContaining("before Tollgate has admitted");
         check("CREATE TABLE IF NOT EXISTS own.t USING jdbc AS SELECT 1 AS id");
         check("CREATE TABLE own.files USING parquet AS SELECT 1 AS id");
+    }
+
+    @Test
+    void anAppendDoesNotCreateADatabasesTable() {
+        destinations.check(appendByJdbc("present"));
+        assertThatThrownBy(() -> destinations.check(appendByJdbc("absent")))
+                .isInstanceOf(PlacementException.class)
+                .hasMessageContaining("Create the table first");
+    }
+
+    private static SparkPlan appendByJdbc(String table) {
+        Map<String, String> options = Map$.MODULE$.from(CollectionConverters.asScala(
+                java.util.Map.of("url", "jdbc:fake:", "driver", FakeDatabase.class.getName(), "dbtable", table)));
+        LogicalPlan rows = spark.range(3).queryExecution().analyzed();
+        return plan(new SaveIntoDataSourceCommand(rows, new JdbcRelationProvider(), options, SaveMode.Append));
     }
 
     @Test
