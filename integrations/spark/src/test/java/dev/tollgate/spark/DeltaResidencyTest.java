@@ -93,7 +93,8 @@ class DeltaResidencyTest {
     void noNameOpensALogOutsideItsSites(String sql) {
         assertThatThrownBy(() -> spark.sql(sql.replace("PATH", lake + "/far/vault")))
                 .isInstanceOf(PlacementException.class)
-                .hasMessageContaining("vault may reach only [sin]");
+                .hasMessageContaining("vault may reach only [sin]")
+                .hasMessageContaining("on the driver, at fra");
     }
 
     @Test
