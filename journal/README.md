@@ -28,6 +28,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [How cells share capacity](loans.md)
 - [Loans that lapse](lapsing-loans.md)
 - [Rebuilding loans and handovers](loan-states.md)
+- [Proving that a budget's day is over](budget-days.md)
 - [Moving a running query](replacing.md)
 - [Ownership that can move](ownership.md)
 - [The feature level](feature-level.md)

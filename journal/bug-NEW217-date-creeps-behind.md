@@ -1,6 +1,6 @@
 # NEW217. With two sites, the log's date can creep behind
 
-Status: open
+Status: fixed
 
 It is the rest of [NEW119](bug-NEW119-date-creeps-across-elections.md), found by a model's reading of that fix, and shown in a test of the calendar. It was not run on real processes.
 
@@ -11,4 +11,8 @@ By reading, the date also falls behind at each election while only one site of s
 
 **Tried.** Taking the later of two dates within 30 s of each other did not mend it, and let a machine creep ahead (`CalendarTest.aMachineCannotCreepAwayInSmallSteps`). The log would have to tell how long the cell had no leader, as for [NEW216](bug-NEW216-leader-among-wrong-dates.md).
 
-**Expected failure.** `CalendarTest.aMachineCannotCreepBehindInStepsThatAnIdleLogHides`.
+**Fix.** The log now does: it has anchors on agents' monotonic clocks. Two sites that disagree give only bounds, and the monotonic clocks narrow those. See [the design](budget-days.md).
+
+**Test.** `CalendarTest.aMachineCannotCreepBehindInStepsThatAnIdleLogHides`, which was the expected failure and now gives the calendar the agents' monotonic clocks too, and `DaysInDoubtTest.withTwoSitesAMachineThatLosesTimeAtEachElectionDoesNotMakeTheDayLate`.
+
+**What remains.** While one of two machines stays wrong, only monotonic clocks say which, and they are trusted to 1%. So the day can begin late by 1% of the time that this has lasted, or by that machine's error if it is less. Bills count in the right day all the same, and `status` shows `date_in_doubt` past a minute.

@@ -23,6 +23,7 @@ final class Accounts {
     private final Loans loans;
     private Fences fences;
     private long dateMs;
+    private @Nullable ProvenDate provenDate;
     private Custody custody;
     private List<GuaranteeRaise> raises;
     private Estate estate;
@@ -41,6 +42,7 @@ final class Accounts {
         custody = snapshot.topology().custody();
         raises = snapshot.topology().raises();
         dateMs = snapshot.queries().dateMs();
+        provenDate = snapshot.queries().provenDate();
         reserved = new long[estate.resourceCount()];
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }
@@ -48,13 +50,44 @@ final class Accounts {
     /** Follows the date of each batch. */
     void moveTo(long timeMs) {
         dateMs = timeMs;
-        if (estate.has(Capability.BUDGET_PERIODS)) {
-            fences = fences.datedAt(timeMs);
-        }
+        dateFences();
     }
 
+    void prove(ProvenDate date) {
+        provenDate = date;
+        dateFences();
+    }
+
+    /** Until a new leader proves otherwise, any time may have passed. */
+    void leaderChanged() {
+        provenDate = provenDate == null ? null : provenDate.afterAnElection();
+    }
+
+    @Nullable
+    ProvenDate provenDate() {
+        return provenDate;
+    }
+
+    /** That of the last batch. */
     long dateMs() {
         return dateMs;
+    }
+
+    /** Every period that had ended by this date is surely over. */
+    long earliestDateMs() {
+        return provenDate == null ? dateMs : provenDate.bounds().earliestMs();
+    }
+
+    /** No period after the one of this date has begun. */
+    long latestDateMs() {
+        return provenDate == null ? dateMs : provenDate.bounds().latestMs();
+    }
+
+    /** A fenced cell may have spent until its fence, so that gets the latest date, once there is one. */
+    private void dateFences() {
+        if (estate.has(Capability.BUDGET_PERIODS) && (provenDate == null || provenDate.bounds().hasLatest())) {
+            fences = fences.datedAt(latestDateMs());
+        }
     }
 
     Loans loans() {
@@ -86,6 +119,7 @@ final class Accounts {
                 fences,
                 clockMs,
                 dateMs,
+                provenDate,
                 events.tally(),
                 liveLeases,
                 replacedLeases,
@@ -165,7 +199,7 @@ final class Accounts {
                 return new Outcome.Refused("the fenced cell's leases may still run");
             }
             BillingPeriod period = BillingPeriod.of(estate.resource(resource).name());
-            if (period != null && fences.isDated(borrower) && !fences.spentNothingIn(period, borrower, dateMs)) {
+            if (period != null && (fences.isDated(borrower) || provenDate != null) && !fences.spentNothingIn(period, borrower, earliestDateMs())) {
                 return new Outcome.Refused("the fenced cell may have spent it");
             }
         }
@@ -210,7 +244,7 @@ final class Accounts {
     Outcome fence(int other, long clockMs) {
         if (!fenced(other)) {
             fences = fences.adding(other, clockMs);
-            moveTo(dateMs);
+            dateFences();
             events.write((seq, time) -> new Event.Fence(seq, time, cellName(other)));
         }
         return DONE;
@@ -252,7 +286,7 @@ final class Accounts {
         return resource.owner() != cell
                 && resource.isBudget()
                 && estate.has(Capability.BUDGET_PERIODS)
-                && !loans.terms().coversSpending(resource, dateMs);
+                && !loans.terms().coversSpending(resource, latestDateMs());
     }
 
     private void enforceCapacityIfDrained(int index) {

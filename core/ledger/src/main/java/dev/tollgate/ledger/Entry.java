@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.PassOn.class, name = "pass_on"),
     @JsonSubTypes.Type(value = Entry.Cosign.class, name = "cosign"),
     @JsonSubTypes.Type(value = Entry.DayBegun.class, name = "day_begun"),
+    @JsonSubTypes.Type(value = Entry.DateProven.class, name = "date_proven"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
 public sealed interface Entry {
@@ -190,6 +191,9 @@ public sealed interface Entry {
 
     /** That cell holds nothing under the indexes that these moves closed, so its queries need never be outwaited there. */
     record Vacated(int cell, List<Integer> moves) implements Entry {}
+
+    /** What the leader can prove of the date. From the first of these on, nothing else moves a budget's day. */
+    record DateProven(ProvenDate date) implements Entry {}
 
     /** Every cell has begun this day, so none can spend in an earlier one what the release of its bills frees. */
     record DayBegun(long day) implements Entry {}

@@ -60,7 +60,7 @@ final class Lapses {
         Map<Integer, Long> pinned = term.pinned(clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
-            if (term.lapses(accounts.estate().resource(resource), accounts.dateMs())) {
+            if (term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
                 accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
             }
         }

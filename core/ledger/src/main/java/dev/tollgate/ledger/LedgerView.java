@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import org.jspecify.annotations.Nullable;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param reserved what this cell's admissions hold, by resource
  * @param clockMs lease time
  * @param dateMs that of the last batch
+ * @param provenDate null until one is logged. Budgets go by {@code dateMs} until then.
  * @param replacedLeases how many still keep their room, since their holders may not have heard
  * @param raises the latest first
  */
@@ -24,6 +26,7 @@ public record LedgerView(
         Fences fences,
         long clockMs,
         long dateMs,
+        @Nullable ProvenDate provenDate,
         Tally tally,
         int liveLeases,
         int replacedLeases,
@@ -46,6 +49,11 @@ public record LedgerView(
         return tally.events();
     }
 
+    /** Every period that had ended by this date is surely over. */
+    public long earliestDateMs() {
+        return provenDate == null ? dateMs : provenDate.bounds().earliestMs();
+    }
+
     public boolean fenced(int other) {
         return fences.has(other);
     }
@@ -64,7 +72,7 @@ public record LedgerView(
     /** Whether the resource is a budget of which the fenced cell may have spent some in the present period. */
     public boolean mayHaveSpent(int fenced, Resource resource) {
         BillingPeriod period = BillingPeriod.of(resource.name());
-        return period != null && !fences.spentNothingIn(period, fenced, dateMs);
+        return period != null && !fences.spentNothingIn(period, fenced, earliestDateMs());
     }
 
     /** Lease time until none of a fenced cell's loan is {@link #stillInUse}. */

@@ -46,11 +46,12 @@ final class QueryManager {
         handlers.on(Entry.Admit.class, this::admit);
         handlers.on(Entry.Reject.class, reject -> reject(reject.query(), reject.decision()));
         handlers.on(Entry.Cancel.class, this::cancel);
+        handlers.always(Entry.DateProven.class, proven -> spending.prove(proven.date()));
         handlers.always(Entry.DayBegun.class, begun -> spending.begunEverywhere(begun.day()));
     }
 
     Snapshot.QuerySection stored() {
-        return new Snapshot.QuerySection(spending.stored(), accounts.dateMs());
+        return new Snapshot.QuerySection(spending.stored(), accounts.dateMs(), accounts.provenDate());
     }
 
     /** Follows the date of a batch. */

@@ -65,8 +65,9 @@ public record Snapshot(
      * The {@link QueryManager}'s. Its decisions are in the history.
      *
      * @param dateMs that of the last batch, or 0
+     * @param provenDate null until one is logged
      */
-    public record QuerySection(List<Spending.Spent> spent, long dateMs) {
+    public record QuerySection(List<Spending.Spent> spent, long dateMs, @Nullable ProvenDate provenDate) {
         public QuerySection {
             spent = requireNonNullElseGet(spent, List::of);
         }
@@ -188,7 +189,7 @@ public record Snapshot(
                         fences.dateMs(),
                         custody,
                         GuaranteeRaise.knownUnder(estate, List.of())),
-                new QuerySection(List.of(), 0),
+                new QuerySection(List.of(), 0, null),
                 new Loans(estate).counters(),
                 0,
                 List.of(),

@@ -3,13 +3,17 @@ package dev.tollgate.ledger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.BillingPeriod;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this cell has spent of tenants' budgets. A bill is reserved like any claim, on a loan if the budget is another
- * cell's. It is released when its day or month is over, and not with its lease.
+ * cell's. It is not released with its lease, but once the log proves that the last period in which it can have been made
+ * is over. So a bill that is made while the day is in doubt counts in every day that it might be.
  */
 public final class Spending {
     /** The last period's bills stay reserved this far into the next, unless every cell is known to have begun that. */
@@ -18,72 +22,95 @@ public final class Spending {
     /**
      * One budget's bills. It is a stored format.
      *
-     * @param earlier those of earlier periods that are not released yet
+     * @param period the last in which they can have been made
+     * @param earlier only under {@link BatchDatedSpending}: those of earlier periods that are not released yet
      */
     public record Spent(int resource, long period, long amount, long earlier) {}
 
+    private record Account(int resource, long period) {}
+
     private final Accounts accounts;
-    private final Map<Integer, Spent> byResource = new TreeMap<>();
+    private final Map<Account, Long> bills =
+            new TreeMap<>(Comparator.comparingInt(Account::resource).thenComparingLong(Account::period));
 
-    /** The days of the last batch, and of a minute before it. Nothing changes until one of them does. */
-    private long day = Long.MIN_VALUE;
-
-    private long dayJustBefore;
+    /** Null once the log has proven a date. */
+    private @Nullable BatchDatedSpending retired;
 
     Spending(List<Spent> stored, Accounts accounts) {
         this.accounts = accounts;
-        for (Spent spent : stored) {
-            byResource.put(spent.resource, spent);
-            accounts.reserve(Claims.of(spent.resource, spent.amount + spent.earlier));
+        if (accounts.provenDate() == null) {
+            retired = new BatchDatedSpending(stored, accounts);
+        } else {
+            for (Spent spent : stored) {
+                count(spent.resource, spent.period, spent.amount);
+                accounts.reserve(Claims.of(spent.resource, spent.amount));
+            }
         }
     }
 
     List<Spent> stored() {
-        return List.copyOf(byResource.values());
+        return retired != null
+                ? retired.stored()
+                : bills.entrySet().stream()
+                        .map(bill -> new Spent(bill.getKey().resource, bill.getKey().period, bill.getValue(), 0))
+                        .toList();
     }
 
     void add(Claims bill, long timeMs) {
+        if (retired != null) {
+            retired.add(bill, timeMs);
+            return;
+        }
         accounts.reserve(bill);
         for (int claim = 0; claim < bill.size(); claim++) {
             int resource = bill.resources()[claim];
-            byResource.merge(
-                    resource,
-                    new Spent(resource, periodOf(resource).at(timeMs), bill.amounts()[claim], 0),
-                    (old, more) -> new Spent(resource, old.period, old.amount + more.amount, old.earlier));
+            count(resource, periodOf(resource).at(accounts.latestDateMs()), bill.amounts()[claim]);
         }
     }
 
+    /** Takes the date of a batch, which only the retired rule goes by. */
     void moveTo(long timeMs) {
-        long today = BillingPeriod.DAY.at(timeMs);
-        long justBefore = BillingPeriod.DAY.at(timeMs - CLOCK_ERROR_MS);
-        if (today != day || justBefore != dayJustBefore) {
-            day = today;
-            dayJustBefore = justBefore;
-            byResource.replaceAll((resource, spent) -> movedTo(spent, timeMs));
-            byResource.values().removeIf(spent -> spent.amount + spent.earlier == 0);
+        if (retired != null) {
+            retired.moveTo(timeMs);
         }
     }
 
-    void begunEverywhere(long begun) {
-        if (begun == day) {
-            byResource.replaceAll((resource, spent) -> withoutEarlier(spent));
-            byResource.values().removeIf(spent -> spent.amount == 0);
+    void prove(ProvenDate date) {
+        accounts.prove(date);
+        List<Spent> before = stored();
+        retired = null;
+        bills.clear();
+        for (Spent spent : before) {
+            // No bill was made later than now, which settles those that were made in doubt.
+            long latest = periodOf(spent.resource).at(date.bounds().latestMs());
+            count(spent.resource, Math.min(spent.period, latest), spent.amount);
+            count(spent.resource, Math.min(spent.period - 1, latest), spent.earlier);
+        }
+        releaseBefore(date.bounds().earliestMs() - CLOCK_ERROR_MS);
+    }
+
+    void begunEverywhere(long day) {
+        if (retired != null) {
+            retired.begunEverywhere(day);
+        } else {
+            releaseBefore(Math.min(Duration.ofDays(day).toMillis(), accounts.earliestDateMs()));
         }
     }
 
-    /** A date that goes back releases nothing. One that was far ahead must not hold the bills until it comes. */
-    private Spent movedTo(Spent spent, long timeMs) {
-        BillingPeriod period = periodOf(spent.resource);
-        long now = period.at(timeMs);
-        Spent moved = now > spent.period
-                ? new Spent(spent.resource, now, 0, spent.earlier + spent.amount)
-                : new Spent(spent.resource, Math.min(spent.period, now + 1), spent.amount, spent.earlier);
-        return moved.earlier == 0 || period.at(timeMs - CLOCK_ERROR_MS) < moved.period ? moved : withoutEarlier(moved);
+    /** Releases the bills of the periods that had ended by that date. */
+    private void releaseBefore(long dateMs) {
+        for (Spent spent : stored()) {
+            if (spent.period < periodOf(spent.resource).at(dateMs)) {
+                bills.remove(new Account(spent.resource, spent.period));
+                accounts.release(Claims.of(spent.resource, spent.amount));
+            }
+        }
     }
 
-    private Spent withoutEarlier(Spent spent) {
-        accounts.release(Claims.of(spent.resource, spent.earlier));
-        return new Spent(spent.resource, spent.period, spent.amount, 0);
+    private void count(int resource, long period, long amount) {
+        if (amount > 0) {
+            bills.merge(new Account(resource, period), amount, Long::sum);
+        }
     }
 
     private BillingPeriod periodOf(int resource) {

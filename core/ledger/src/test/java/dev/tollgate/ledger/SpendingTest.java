@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** eu owns the daily budget of $10. */
+/** eu owns the daily budget of $10. No date is proven, so the dates of the batches end its days. */
 class SpendingTest {
     private final TwoCells cells = new TwoCells(
             FeatureLevel.TWO, new TenantLimit("default", null, null, null, null, null, null, 10.0, null, Map.of()));

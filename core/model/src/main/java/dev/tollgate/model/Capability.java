@@ -33,6 +33,9 @@ public enum Capability {
     /** A promise that a replacement or a resume supersedes ends only when its holder says so, or its time runs out. */
     SUPERSEDED_PROMISES(FeatureLevel.THREE),
 
+    /** A budget's day ends by a logged proof of the date, and bills that are made in doubt carry over. */
+    PROVEN_DAYS(FeatureLevel.THREE),
+
     /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
     DEADLINES(FeatureLevel.THREE),
 

@@ -15,5 +15,6 @@ public record Problem(String kind, String subject, String message) {
     public static final String REPLICA_SILENT = "replica_silent";
     public static final String REPLICA_BEHIND = "replica_behind";
     public static final String DATE_WRONG = "date_wrong";
+    public static final String DATE_IN_DOUBT = "date_in_doubt";
     public static final String LEADER_CHANGED = "leader_changed";
 }

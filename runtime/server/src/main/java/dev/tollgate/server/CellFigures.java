@@ -67,6 +67,10 @@ final class CellFigures {
                 ofCell("events", "Events in the cell's history", report.tally().events()),
                 ofCell("live_queries", "Admitted queries whose lease is held", report.live()),
                 ofCell("waiting_queries", "Queries that have no decision yet", report.waiting()),
+                gauge(
+                        "cell_date_doubt_seconds",
+                        "From the earliest date that it may be to the latest",
+                        Stream.of(point(dateDoubtS(), cell))),
                 ofResources("capacity", "Healthy millicores or kbit/s", owned, index -> report.capacity()[index]),
                 ofResources("configured", "Millicores or kbit/s, healthy or not", owned, this::configured),
                 ofResources("price", "The owner's present price", owned, index -> report.price()[index]),
@@ -83,6 +87,10 @@ final class CellFigures {
                                 .map(loan -> point(
                                         (double) loan.amount(),
                                         cell.add("resource", loan.resource()).add("borrower", loan.borrower())))));
+    }
+
+    private double dateDoubtS() {
+        return report.dateDoubtMs() == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : report.dateDoubtMs() / 1e3;
     }
 
     private double configured(int resource) {

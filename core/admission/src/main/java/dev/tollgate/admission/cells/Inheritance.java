@@ -81,7 +81,7 @@ final class Inheritance {
                 bounds,
                 byMove(Handover::ownReserved),
                 context.peers().heard(),
-                BillingPeriod.DAY.at(ledger.dateMs()),
+                BillingPeriod.DAY.at(ledger.earliestDateMs()),
                 ledger.estate().cellCount());
     }
 

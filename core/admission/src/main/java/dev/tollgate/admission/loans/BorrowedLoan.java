@@ -31,7 +31,6 @@ public final class BorrowedLoan extends Loan {
     private long lapsesProposed;
 
     /** What may be spent of a budget changes with it. */
-    private long day;
 
     BorrowedLoan(LeaderContext context, Peer owner, Runnable onCoverChange) {
         super(context, owner, owner.cell, context.states().cell());
@@ -137,11 +136,6 @@ public final class BorrowedLoan extends Loan {
     void sweep() {
         term.sweep();
         review();
-        long today = BillingPeriod.DAY.at(context.calendar().dateMs());
-        if (today != day) {
-            day = today;
-            recountAll();
-        }
     }
 
     /** Asks at once if the need has risen past the loan, and returns what is left over. */
@@ -257,7 +251,7 @@ public final class BorrowedLoan extends Loan {
         if (resource.rule == LoanRule.BUDGET) {
             return (open || openShare(resource) > 0)
                     && terms().coversSpending(
-                                    resource.resource(), context.calendar().dateMs());
+                                    resource.resource(), context.calendar().bounds().latestMs());
         }
         return open && fitsItsHealth(resource, offer);
     }

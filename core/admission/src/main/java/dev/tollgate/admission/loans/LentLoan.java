@@ -185,7 +185,7 @@ final class LentLoan extends Loan {
                         || holdsMoreThan(
                                 granted.pinned(clockMs),
                                 resource -> granted.lapses(
-                                        resource.resource(), context.calendar().dateMs())))) {
+                                        resource.resource(), states.ledger().earliestDateMs())))) {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }

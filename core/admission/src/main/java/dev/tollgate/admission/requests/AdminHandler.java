@@ -225,7 +225,8 @@ public final class AdminHandler {
                 peers.all().stream().map(this::contact).toList(),
                 List.of(),
                 (long) inLine.getAsInt(),
-                context.calendar().errorMs());
+                context.calendar().errorMs(),
+                context.calendar().doubtMs());
     }
 
     private CellReport.Contact contact(Peer peer) {

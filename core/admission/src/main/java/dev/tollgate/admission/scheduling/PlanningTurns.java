@@ -38,6 +38,9 @@ public final class PlanningTurns {
     private final Consumer<Attempt> wake;
     private final BiConsumer<Attempt, @Nullable Plan> plan;
 
+    /** A budget, and a replacement's credit, rest on the latest possible date, which a new leader must first learn. */
+    private final boolean needsLatestDate;
+
     private long slowTurnAt = Timeline.LONG_AGO;
     private long waitersRestUntil = Timeline.LONG_AGO;
 
@@ -56,6 +59,9 @@ public final class PlanningTurns {
         this.waitingRoom = waitingRoom;
         this.wake = wake;
         this.plan = plan;
+        needsLatestDate = context.states().ledger().liveLeases() > 0
+                || context.states().estate().topology().tenants().stream()
+                        .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
         time = context.time();
         drafts = new Drafts(context);
     }
@@ -85,7 +91,8 @@ public final class PlanningTurns {
 
     /** A plan rests on the topology, and its bill on the date. */
     private long plansFrom() {
-        return Math.max(context.peers().behindUntil(), context.calendar().knownFrom());
+        long boundedFrom = needsLatestDate ? context.calendar().boundedFrom() : Timeline.LONG_AGO;
+        return Math.max(context.peers().behindUntil(), Math.max(context.calendar().knownFrom(), boundedFrom));
     }
 
     /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */

@@ -1,217 +1,221 @@
 package dev.tollgate.admission.state;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import static dev.tollgate.admission.state.Timeline.MILLISECOND;
+import static dev.tollgate.admission.state.Timeline.SECOND;
+
+import dev.tollgate.ledger.ClockReading;
+import dev.tollgate.ledger.DateBounds;
+import dev.tollgate.ledger.ProvenDate;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The date that goes on this leader's batches, by which bills and reports fall into days. It is the last one in the log,
- * carried on with the monotonic clock, until most of the sites say otherwise, and at least two. Each site has one vote,
- * and this machine none of its own, since it may run one of their agents. Its date is used while it agrees with the
- * sites. To agree with the log is not enough: it may have put that date there, and could gain again at each election.
+ * What this leader can prove of the date. Any machine's wall clock may be wrong, and a new leader cannot tell a wrong
+ * clock from a long outage. So it keeps bounds on the true date, and never guesses between them:
+ *
+ * <ol>
+ *   <li>It starts from the log's earliest date, with no latest.
+ *   <li>Its own monotonic clock carries the bounds on, and they widen by that clock's possible error.
+ *   <li>The monotonic clocks of agents that the log has anchored narrow them.
+ *   <li>The dates of most sites narrow them, and overrule the clocks.
+ *   <li>While that leaves doubt, a day that another cell has proven has begun here too.
+ * </ol>
+ *
+ * Budgets go by the bounds. The one date that labels events lies between them.
  */
 public final class Calendar {
-    /** Any two cells then agree within the minute that budgets assume. */
-    private static final long MOST_ERROR_MS = 30_000;
+    /** A machine's date that is further out is reported as wrong. */
+    private static final long MOST_ERROR = 30 * SECOND;
 
-    /** An idle leader logs the date this often, so that its successor's differs from the last by less than that error. */
-    private static final long LOGGING_PERIOD_MS = 10_000;
+    /** This machine's date may move the label forward, to no further than this past the earliest date. */
+    private static final long MOST_OWN_LEAD = 25 * SECOND;
 
-    /** A new leader whose date differs from the log's waits this long for the sites to settle that. */
-    private static final long PATIENCE = 500 * Timeline.MILLISECOND;
+    /** A leader reads the time ten times a second. A longer gap than this is a pause, or a jump of its monotonic clock. */
+    private static final long LONGEST_GAP = SECOND;
 
-    /** And this much longer for the first two, since a process that has just started must connect to them. */
-    private static final long TIME_TO_CONNECT = 2500 * Timeline.MILLISECOND;
+    /** How long a new leader waits for its first proof before it plans. */
+    private static final long PATIENCE = 500 * MILLISECOND;
 
-    private static final long VOTE_LASTS = 10 * Timeline.SECOND;
-
-    /** A longer gap between two readings is a pause, or a jump of the monotonic clock. Only the sites can tell which. */
-    private static final long LONGEST_GAP_MS = 5000;
-
-    /** Until the next votes, a jump of the monotonic clock that passed for a pause has moved the earlier votes too. */
-    private static final long MOST_OWN_ERROR_MS = MOST_ERROR_MS - LONGEST_GAP_MS;
-
-    /** How far this machine may move the log's date before the sites have voted. An election or a pause takes longer. */
-    private static final long MOST_UNVOTED_MS = 250;
-
-    /** How far a site's date is ahead of the monotonic clock. The last release tells none, and so votes with this machine. */
-    private record Vote(@Nullable Long offsetMs, long heardAt) {}
+    /** The same before it logs, if its date is not the log's. A process that has just started must first connect. */
+    private static final long TIME_TO_CONNECT = 3 * SECOND;
 
     private final Timeline time;
     private final IntSupplier sites;
-    private final Map<Integer, Vote> bySite = new HashMap<>();
+    private final DateReports reports;
+    private List<ProvenDate.Anchor> anchors;
 
-    /** How far the agreed date is ahead of the monotonic clock, and the machine's own ahead of that. */
-    private long offsetMs;
+    /** As they were at {@code boundsAt}. */
+    private DateBounds bounds;
 
-    private long errorMs;
+    private long boundsAt;
 
-    /** The bounds within which the machine's own offset is used. */
-    private long leastOwnMs;
+    /** How far the label is ahead of the monotonic clock. */
+    private long labelOffset;
 
-    private long mostOwnMs;
+    private long labelMs;
+    private long reachedElsewhereMs = Long.MIN_VALUE;
+    private long ownMicros;
+    private long readAt;
 
-    /** The machine's own offset when most sites last settled the date. Null if they have not since an election or a pause. */
-    private @Nullable Long ownWhenSettledMs;
+    /** Since an election or a pause. */
+    private long unprovenSince;
 
-    private long latestMs;
-    private long readAtMs;
-    private long patientUntil;
-    private boolean counted;
-    private boolean voted;
-    private boolean backed;
-    private boolean known;
-    private boolean unheardSinceElection = true;
+    private boolean proven;
+    private boolean agreesWithLog;
+    private boolean mostAnswer;
+    private boolean reviewDue;
 
-    /** {@code sites} counts those that are not retired. */
-    Calendar(long loggedMs, Timeline time, IntSupplier sites) {
+    /**
+     * Starts from what the log says.
+     *
+     * @param sites counts those that are not retired
+     */
+    Calendar(long loggedMs, @Nullable ProvenDate logged, Timeline time, IntSupplier sites) {
         this.time = time;
         this.sites = sites;
-        latestMs = loggedMs;
-        startFromLatest();
+        reports = new DateReports(time);
+        bounds = logged == null ? DateBounds.UNKNOWN : logged.bounds().withoutLatest();
+        anchors = logged == null ? List.of() : logged.anchors();
+        boundsAt = time.now();
+        readAt = time.now();
+        unprovenSince = time.now();
+        labelMs = loggedMs;
+        ownMicros = loggedMs * MILLISECOND;
+        labelOffset = ownMicros - time.now();
     }
 
-    public void heard(int site, @Nullable Long dateMs) {
-        Long offset = dateMs == null ? null : Long.valueOf(dateMs - monotonicMs());
-        unheardSinceElection = false;
-        Vote last = bySite.put(site, new Vote(offset, time.now()));
-        counted &= last != null && (offset == null || (last.offsetMs != null && agree(offset, last.offsetMs)));
+    /** Takes an agent's answer to a probe that was sent then. */
+    public void heard(int site, ClockReading reading, long sentAt) {
+        reviewDue |= reports.add(site, reading, sentAt);
     }
 
-    /** Takes the machine's date. */
-    public void read(long wallMs) {
-        if (monotonicMs() - readAtMs > LONGEST_GAP_MS) {
-            unheardSinceElection = false;
-            startFromLatest();
-        }
-        readAtMs = monotonicMs();
-        long ownMs = wallMs - readAtMs;
-        known |= agree(ownMs, offsetMs);
-        if (!counted || !known) {
-            count(ownMs);
-        }
-        if (known || time.now() >= patientUntil) {
-            errorMs = agree(ownMs, offsetMs) || !backed ? 0 : ownMs - offsetMs;
-            long dateMs = leastOwnMs <= ownMs && ownMs <= mostOwnMs ? wallMs : readAtMs + offsetMs;
-            // A cell that has told the others that a day is over must not bill that day again.
-            latestMs = latestMs - dateMs <= 2 * MOST_ERROR_MS ? Math.max(latestMs, dateMs) : dateMs;
-        }
+    /** Takes another cell's word that it has proven this date to have come. */
+    public void reachedElsewhere(long dateMs) {
+        reviewDue |= dateMs != reachedElsewhereMs;
+        reachedElsewhereMs = dateMs;
     }
 
-    /** Has the next reading compared with the sites' latest. */
+    /** Has the next {@link #read} take in the sites' latest reports. */
     public void review() {
-        counted = false;
+        reviewDue = true;
     }
 
-    /** Whether the log's date is getting too old for the next leader. Agents that tell no date would not outvote that one's. */
-    public boolean isDueAfter(long loggedMs) {
-        return Math.abs(latestMs - loggedMs) >= LOGGING_PERIOD_MS
-                && (bySite.isEmpty() || bySite.values().stream().anyMatch(vote -> vote.offsetMs != null));
+    /** Whether {@link #read} has something new to take in. */
+    public boolean isReviewDue() {
+        return reviewDue;
     }
 
-    /** Nothing may be logged before this. */
-    public long knownFrom() {
-        return known ? Timeline.LONG_AGO : patientUntil + (voted ? 0 : TIME_TO_CONNECT);
+    /** Takes this machine's date. Call it before anything else, each time that the time has moved. */
+    public void read(long wallMs) {
+        if (time.now() - readAt > LONGEST_GAP) {
+            skip(time.now() - readAt);
+        }
+        readAt = time.now();
+        ownMicros = DateBounds.ofMs(wallMs).earliestMicros();
+        if (reviewDue) {
+            narrow(wallMs);
+        }
+        label();
     }
 
+    public DateBounds bounds() {
+        DateBounds carried = bounds.after(readAt - boundsAt, readAt - boundsAt);
+        return new DateBounds(carried.earliestMicros(), Math.max(carried.latestMicros(), labelMs * MILLISECOND));
+    }
+
+    /** The date for events and reports. It never steps back by under a minute. */
     public long dateMs() {
-        return latestMs;
+        return labelMs;
     }
 
-    /** How far the machine's date is ahead, or 0 if it is not outvoted. */
+    /** What to log, with anchors on the agents that answer now. */
+    public ProvenDate prove() {
+        // Each new anchor adds a round trip of doubt, which only the sites' dates can take away again.
+        List<ProvenDate.Anchor> fresh = reports.anchors(bounds(), readAt, mostAnswer ? List.of() : anchors);
+        if (bounds.hasLatest() && !fresh.isEmpty()) {
+            anchors = fresh;
+        }
+        return new ProvenDate(bounds(), anchors);
+    }
+
+    /** Nothing may be logged before this, since after an outage its events would be dated at the outage's start. */
+    public long knownFrom() {
+        return proven || agreesWithLog ? Timeline.LONG_AGO : unprovenSince + TIME_TO_CONNECT;
+    }
+
+    /** Until this, a leader that has no latest date may expect one at any moment. */
+    public long boundedFrom() {
+        return bounds.hasLatest() ? Timeline.LONG_AGO : unprovenSince + PATIENCE;
+    }
+
+    /** Whether the bounds are further apart than two right clocks can be. */
+    public boolean isInDoubt() {
+        return bounds.latestMicros() - bounds.earliestMicros() > 2 * MOST_ERROR;
+    }
+
+    /** How far apart the bounds are, or {@link Long#MAX_VALUE} with no latest. 0 until a new leader has had time to hear. */
+    public long doubtMs() {
+        if (bounds.hasLatest()) {
+            return bounds.latestMs() - bounds.earliestMs();
+        }
+        return readAt < unprovenSince + TIME_TO_CONNECT ? 0 : Long.MAX_VALUE;
+    }
+
+    /** How far this machine's date is ahead of the bounds, or behind them if negative. 0 if it is close enough. */
     public long errorMs() {
-        return errorMs;
+        long error = ownMicros - bounds().clamp(ownMicros);
+        return proven && Math.abs(error) > MOST_ERROR ? error / MILLISECOND : 0;
     }
 
-    private void startFromLatest() {
-        readAtMs = monotonicMs();
-        offsetMs = latestMs - readAtMs;
-        leastOwnMs = offsetMs;
-        mostOwnMs = offsetMs + MOST_UNVOTED_MS;
-        patientUntil = time.now() + PATIENCE;
-        known = false;
-        voted = false;
-        backed = false;
-        ownWhenSettledMs = null;
-        bySite.clear();
+    /** The gap may or may not have passed, so it counts only towards the latest date. */
+    private void skip(long gap) {
+        bounds = bounds.after(readAt - boundsAt, time.now() - boundsAt);
+        boundsAt = time.now();
+        labelOffset -= gap;
+        reports.clear();
+        unprovenSince = time.now();
+        proven = false;
+        agreesWithLog = false;
+        mostAnswer = false;
     }
 
-    private void count(long ownMs) {
-        counted = true;
-        bySite.values().removeIf(vote -> time.now() - vote.heardAt > VOTE_LASTS);
-        List<Long> votes = new ArrayList<>();
-        bySite.values().forEach(vote -> votes.add(vote.offsetMs == null ? ownMs : vote.offsetMs));
-        int all = sites.getAsInt();
-        if (all <= 1) {
-            votes.add(ownMs);
+    private void narrow(long wallMs) {
+        reviewDue = false;
+        bounds = bounds.after(readAt - boundsAt, readAt - boundsAt);
+        boundsAt = readAt;
+        reports.dropOld();
+        DateBounds byElapsedTime = reports.byElapsedTime(anchors);
+        DateBounds byMostSites = reports.byMostSites(sites.getAsInt(), wallMs);
+        if (byElapsedTime != null) {
+            narrowTo(byElapsedTime);
         }
-        voted = votes.size() >= 2;
-        backed = voted;
-        if (!voted) {
-            known |= time.now() >= knownFrom();
-            if (unheardSinceElection && time.now() >= patientUntil) {
-                // Nothing is admitted while no site answers, and an idle log's date is up to a period old.
-                mostOwnMs = offsetMs + LOGGING_PERIOD_MS + LONGEST_GAP_MS;
-            }
-            return;
+        if (byMostSites != null) {
+            narrowTo(byMostSites);
         }
-        Collections.sort(votes);
-        long earlier = votes.get((votes.size() - 1) / 2);
-        long later = votes.get(votes.size() / 2);
-        long medianMs = chosenOf(earlier, later);
-        long backers = votes.stream().filter(vote -> agree(vote, medianMs)).count();
-        boolean settled = votes.size() >= all || 2 * backers > all;
-        known |= time.now() >= patientUntil || settled;
-        if (settled) {
-            ownWhenSettledMs = ownMs;
+        if (isInDoubt() && bounds.earliestMs() < reachedElsewhereMs && reachedElsewhereMs <= bounds.latestMs()) {
+            bounds = bounds.within(DateBounds.ofMs(reachedElsewhereMs).withoutLatest());
         }
-        backed = settled || agree(medianMs, offsetMs) || mayFollowAFew(medianMs, ownMs);
-        // Of two dates after the log's the earlier is taken, as in a tie.
-        long chosenMs = settled || agree(medianMs, offsetMs) || agree(medianMs, ownMs) || ownMs < offsetMs
-                ? medianMs
-                : Math.min(medianMs, ownMs);
-        if (known && backed) {
-            offsetMs = chosenMs;
-            // Either middle vote may be the right one, unless it is far from the chosen date.
-            leastOwnMs = (agree(later, chosenMs) ? later : chosenMs) - MOST_OWN_ERROR_MS;
-            mostOwnMs = (agree(earlier, chosenMs) ? earlier : chosenMs) + MOST_OWN_ERROR_MS;
-        }
+        mostAnswer = byMostSites != null;
+        proven |= mostAnswer || byElapsedTime != null;
     }
 
-    /**
-     * Whether a minority may move the date. The nearest sites answer first, stay in reach through a cut, and may share a
-     * fault. So they move it only forward, and only if this machine too has reason to find it old.
-     */
-    private boolean mayFollowAFew(long theirsMs, long ownMs) {
-        if (theirsMs < offsetMs) {
-            return false;
-        }
-        if (ownWhenSettledMs != null) {
-            return agree(ownMs, theirsMs) && !agree(ownMs, ownWhenSettledMs);
-        }
-        return agree(ownMs, offsetMs) ? agree(ownMs, theirsMs) : time.now() >= patientUntil;
+    /** Bounds that are far outside the proof were wrong, as after a suspend of this machine, and say nothing any more. */
+    private void narrowTo(DateBounds proof) {
+        long apart = Math.max(
+                proof.earliestMicros() - bounds.latestMicros(), bounds.earliestMicros() - proof.latestMicros());
+        bounds = apart > MOST_ERROR ? proof : bounds.within(proof);
     }
 
-    /**
-     * The median. In a tie the log decides, whose date is right or else old. So a date before it is wrong, and of two after
-     * it the earlier is taken, which gives out no budget early.
-     */
-    private long chosenOf(long earlier, long later) {
-        if (earlier >= offsetMs) {
-            return earlier;
-        }
-        return agree(earlier, offsetMs) || agree(later, offsetMs) ? Math.min(offsetMs, later) : later;
-    }
-
-    private static boolean agree(long oneMs, long otherMs) {
-        return Math.abs(oneMs - otherMs) <= MOST_ERROR_MS;
-    }
-
-    private long monotonicMs() {
-        return time.now() / Timeline.MILLISECOND;
+    private void label() {
+        DateBounds now = bounds.after(readAt - boundsAt, readAt - boundsAt);
+        long carried = readAt + labelOffset;
+        agreesWithLog |= Math.abs(ownMicros - carried) <= MOST_ERROR;
+        boolean ownFits = ownMicros <= now.earliestMicros() + MOST_OWN_LEAD;
+        long label = now.clamp(ownFits ? Math.max(carried, ownMicros) : carried);
+        labelOffset = label - readAt;
+        long dateMs = Math.floorDiv(label, MILLISECOND);
+        // A cell that has told the others that a day is over must not bill that day again.
+        labelMs = labelMs - dateMs <= 2 * MOST_ERROR / MILLISECOND ? Math.max(labelMs, dateMs) : dateMs;
     }
 }

@@ -61,6 +61,15 @@ public final class Proposals {
         listeners.add(listener);
     }
 
+    /** Puts an entry ahead of all that are not sent yet. Nobody is told its outcome. */
+    public void addFirst(Entry entry) {
+        Deque<Listener> later = new ArrayDeque<>();
+        unsent.forEach(waiting -> later.addFirst(listeners.removeLast()));
+        unsent.addFirst(entry);
+        listeners.add(outcome -> {});
+        listeners.addAll(later);
+    }
+
     /** Proposes an entry for a caller, who is told to try again if the leader resigns first. */
     public void add(Entry entry, Consumer<Answer> reply, Function<Outcome, Answer> answer) {
         add(entry, new Listener() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers the other cells
  * @param inLine the part of {@code waiting} that is in the waiting room. A leader of an earlier release leaves it out.
  * @param dateErrorMs how far its leader's machine has the date ahead of the other nodes, or 0
+ * @param dateDoubtMs how far apart the earliest and latest possible dates are, or {@link Long#MAX_VALUE} with no latest
  */
 public record CellReport(
         int cell,
@@ -42,7 +43,8 @@ public record CellReport(
         List<Contact> peers,
         List<CapacityView.ReplicaView> replicas,
         @Nullable Long inLine,
-        long dateErrorMs) {
+        long dateErrorMs,
+        long dateDoubtMs) {
 
     /**
      * This leader's contact with another cell.
@@ -100,6 +102,7 @@ public record CellReport(
                 peers,
                 states,
                 inLine,
-                dateErrorMs);
+                dateErrorMs,
+                dateDoubtMs);
     }
 }

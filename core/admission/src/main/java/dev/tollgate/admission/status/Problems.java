@@ -1,5 +1,6 @@
 package dev.tollgate.admission.status;
 
+import dev.tollgate.ledger.Spending;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.CapacityView.LoanView;
 import dev.tollgate.model.CapacityView.ReplicaView;
@@ -71,15 +72,27 @@ public final class Problems {
     }
 
     private static Problem dateWrong(String leader, long errorMs) {
-        Duration error = Duration.ofMillis(Math.abs(errorMs)).plusSeconds(30);
-        String size = error.toDays() > 1
-                ? error.toDays() + " days"
-                : error.toHours() > 1 ? error.toHours() + " h" : error.toMinutes() + " min";
         return new Problem(
                 Problem.DATE_WRONG,
                 leader,
-                "The date of " + leader + " is " + size + (errorMs > 0 ? " ahead of" : " behind")
+                "The date of " + leader + " is " + roughly(Math.abs(errorMs)) + (errorMs > 0 ? " ahead of" : " behind")
                         + " the other nodes'. Its cell goes by theirs. Set its clock.");
+    }
+
+    private static Problem dateInDoubt(String cell, long doubtMs) {
+        String known = doubtMs == Long.MAX_VALUE ? " cannot tell the date" : " knows the date only to within " + roughly(doubtMs);
+        return new Problem(
+                Problem.DATE_IN_DOUBT,
+                cell,
+                "The cell " + cell + known
+                        + ", so budgets may renew late. Bring most sites' agents back, and check their clocks.");
+    }
+
+    private static String roughly(long millis) {
+        Duration span = Duration.ofMillis(millis).plusSeconds(30);
+        return span.toDays() > 1
+                ? span.toDays() + " days"
+                : span.toHours() > 1 ? span.toHours() + " h" : span.toMinutes() + " min";
     }
 
     /** What a fenced cell still owns, and what its heirs must still withhold. */
@@ -142,6 +155,9 @@ public final class Problems {
         }
         if (report.dateErrorMs() != 0) {
             found.add(dateWrong(report.leader(), report.dateErrorMs()));
+        }
+        if (report.dateDoubtMs() > Spending.CLOCK_ERROR_MS) {
+            found.add(dateInDoubt(estate.cells().get(report.cell()).name(), report.dateDoubtMs()));
         }
         for (ReplicaView replica : report.replicas()) {
             String who = "The replica " + replica.name();

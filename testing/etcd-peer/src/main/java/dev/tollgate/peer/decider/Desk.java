@@ -137,6 +137,7 @@ final class Desk implements AutoCloseable {
                 List.of(),
                 List.of(),
                 null,
+                0,
                 0);
     }
 

@@ -4,28 +4,38 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.Entry;
-import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Capability;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.World;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The dates on the leaders' batches, by which bills fall into days and months. */
+/** The dates that leaders put on their batches, the bounds that they logged, and the true dates of their admissions. */
 final class Dates implements Invariant.Bookkeeper {
     private record Place(int cell, long epoch, long seq) {}
 
+    private record Proposal(long labelMs, long trueMs) {}
+
     private final World world;
-    private final Map<Place, Long> uncommitted = new HashMap<>();
+    private final Map<Place, Batch> uncommitted = new HashMap<>();
     private final Map<Integer, Long> committed = new HashMap<>();
-    private final Map<String, Long> admittedOn = new HashMap<>();
+    private final Map<Integer, DateBounds> proven = new HashMap<>();
+    private final Map<String, Proposal> admissions = new HashMap<>();
 
     Dates(World world) {
         this.world = world;
     }
 
     long msOf(String id) {
-        return requireNonNull(admittedOn.get(id));
+        return requireNonNull(admissions.get(id)).labelMs;
+    }
+
+    /** By the world's clock, when the admission was proposed. */
+    long trueMsOf(String id) {
+        return requireNonNull(admissions.get(id)).trueMs;
     }
 
     /** That of the cell's latest batch. From level 2 on, an opening's does not count. */
@@ -33,23 +43,31 @@ final class Dates implements Invariant.Bookkeeper {
         return requireNonNull(committed.get(cell));
     }
 
+    /** The last that the cell has logged, with no latest after an election. Null if it has logged none. */
+    @Nullable
+    DateBounds provenIn(int cell) {
+        return proven.get(cell);
+    }
+
     @Override
     public void committed(int cell, Applied applied) {
-        Long dateMs = uncommitted.remove(new Place(cell, applied.epoch(), applied.seq()));
-        if (dateMs != null
-                || !committed.containsKey(cell)
-                || !applied.books().estate().hasLevel(FeatureLevel.TWO)) {
-            committed.put(cell, dateMs == null ? world.wallMs() : dateMs);
+        Batch batch = uncommitted.remove(new Place(cell, applied.epoch(), applied.seq()));
+        if (batch != null || !committed.containsKey(cell) || !applied.books().estate().has(Capability.BUDGET_PERIODS)) {
+            committed.put(cell, batch == null ? world.wallMs() : batch.timeMs());
+        }
+        if (batch == null) {
+            proven.computeIfPresent(cell, (same, bounds) -> bounds.withoutLatest());
+        } else if (batch.entries().get(0) instanceof Entry.DateProven logged) {
+            proven.put(cell, logged.date().bounds());
         }
     }
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
-
-        uncommitted.put(new Place(leader.cell(), batch.epoch(), batch.seq()), batch.timeMs());
+        uncommitted.put(new Place(leader.cell(), batch.epoch(), batch.seq()), batch);
         for (Entry entry : batch.entries()) {
             if (entry instanceof Entry.Admit admit) {
-                admittedOn.put(admit.query().id(), batch.timeMs());
+                admissions.put(admit.query().id(), new Proposal(batch.timeMs(), world.wallMs()));
             }
         }
     }

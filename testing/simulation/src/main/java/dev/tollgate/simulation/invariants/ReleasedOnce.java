@@ -1,5 +1,7 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.model.Capability;
+import dev.tollgate.ledger.DateBounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,8 +33,17 @@ public final class ReleasedOnce implements Invariant {
 
     private record Pools(int site) {}
 
-    /** If the date had gone back over midnight, the ledger may count the bill in the later period that it had seen. */
-    private record Bill(int budget, BillingPeriod period, long amount, long dateMs, long seenMs) {}
+    /**
+     * One admission's bill on one budget.
+     *
+     * @param latestMs the ledger may count it until then. That is the least of the latest dates that were proven since.
+     *     Before any was, it is the highest date on a batch, since that may have gone back over midnight.
+     */
+    private record Bill(int budget, BillingPeriod period, long amount, long dateMs, long latestMs) {
+        Bill madeBy(long provenMs) {
+            return latestMs <= provenMs ? this : new Bill(budget, period, amount, dateMs, provenMs);
+        }
+    }
 
     private static final class Books {
         final Map<String, Held> live = new HashMap<>();
@@ -73,7 +84,7 @@ public final class ReleasedOnce implements Invariant {
                             requireNonNull(BillingPeriod.of(budget)),
                             amount,
                             dates.msOf(admit.id()),
-                            books.highestDateMs)));
+                            estate.has(Capability.PROVEN_DAYS) ? DateBounds.UNKNOWN.latestMs() : books.highestDateMs)));
             if (old != null) {
                 List<Held> room = lines.roomOf(requireNonNull(admit.query().replaces())).stream()
                         .map(books.ended::get)
@@ -104,12 +115,15 @@ public final class ReleasedOnce implements Invariant {
         books.ended.values().forEach(replaced -> add(most, replaced, 1));
         long dateMs = dates.committedMs(cell);
         books.highestDateMs = Math.max(books.highestDateMs, dateMs);
+        DateBounds proven = dates.provenIn(cell);
+        long earliestMs = proven == null ? dateMs : proven.earliestMs();
+        books.bills.replaceAll(bill -> proven == null ? bill : bill.madeBy(proven.latestMs()));
         for (Bill bill : books.bills) {
-            long period = bill.period.at(dateMs);
-            boolean counts = period <= bill.period.at(bill.dateMs);
+            long period = bill.period.at(earliestMs);
+            boolean counts = bill.period.at(dateMs) <= bill.period.at(bill.dateMs);
             boolean isGone = !counts
-                    && period > bill.period.at(bill.seenMs)
-                    && bill.period.at(dateMs - BILLS_LINGER_MS) == period;
+                    && period > bill.period.at(bill.latestMs)
+                    && bill.period.at(earliestMs - BILLS_LINGER_MS) == period;
             least.merge(bill.budget, counts ? bill.amount : 0, Long::sum);
             most.merge(bill.budget, isGone ? 0 : bill.amount, Long::sum);
         }

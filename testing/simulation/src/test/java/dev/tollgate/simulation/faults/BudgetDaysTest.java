@@ -31,13 +31,27 @@ class BudgetDaysTest {
     }
 
     @Test
-    void butNotWhileAnotherCellMayStillBillYesterday() {
-        assertThat(spends(owner, 0.9)).isTrue();
-        regions.stage.world.moveDateOn(Duration.ofMillis(Regions.DAY_MS - 10_000 - regions.stage.world.wallMs()));
-        regions.stage.world.group(borrower).leader().jumpWallClock(-25_000);
+    void yesterdaysBillsStayForAMinuteWhileASilentCellMayStillBillYesterday() {
+        assertThat(spends(owner, 0.7)).isTrue();
+        moveToBeforeMidnight(10);
+        regions.stage.world.setMuted(borrower, true);
         regions.stage.runFor(15);
+        assertThat(spends(owner, 0.31)).isFalse();
+        regions.stage.runFor(50);
+        assertThat(spends(owner, 0.31)).isFalse();
+        regions.stage.runFor(6);
+        assertThat(spends(owner, 0.7)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-25, 25})
+    void aLeadersClockThatIsSlightlyWrongBeginsTheDayNeitherEarlyNorLate(int errorS) {
+        assertThat(spends(owner, 0.9)).isTrue();
+        moveToBeforeMidnight(10);
+        regions.stage.world.groups().forEach(group -> group.leader().jumpWallClock(errorS * 1000L));
+        regions.stage.runFor(5);
         assertThat(spends(borrower, 0.3)).isFalse();
-        regions.stage.runFor(25);
+        regions.stage.runFor(6);
         assertThat(spends(borrower, 0.99)).isTrue();
     }
 
@@ -48,7 +62,9 @@ class BudgetDaysTest {
         regions.stage.runFor(120);
         assertThat(spends(owner, 0.3)).isFalse();
         for (int day = 0; day < 2; day++) {
-            regions.passADay();
+            // The borrower hears too few sites, and monotonic clocks prove a day over only some minutes after its end.
+            regions.stage.world.moveDateOn(Duration.ofDays(1).plusMinutes(30));
+            regions.stage.runFor(15);
             assertThat(spends(borrower, 0.11)).isFalse();
             assertThat(spends(borrower, 0.09)).isTrue();
             assertThat(spends(owner, 0.89)).isTrue();
@@ -93,6 +109,10 @@ class BudgetDaysTest {
         regions.stage.world.group(owner).elect(1, 0);
         regions.stage.runFor(1);
         assertThat(spends(owner, 0.9)).isFalse();
+    }
+
+    private void moveToBeforeMidnight(int seconds) {
+        regions.stage.world.moveDateOn(Duration.ofMillis(Regions.DAY_MS - seconds * 1000L - regions.stage.world.wallMs()));
     }
 
     private boolean spends(int cell, double usd) {

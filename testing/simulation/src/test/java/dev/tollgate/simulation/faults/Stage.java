@@ -47,9 +47,11 @@ final class Stage {
     }
 
     Stage(Topology topology, int cells, long seed, Class<?> checker, int featureLevel) {
+        this(ClusterConfig.found(topology, CellLayout.of(topology, cells, 3)).foundedAt(featureLevel), seed, checker);
+    }
+
+    Stage(ClusterConfig config, long seed, Class<?> checker) {
         dice = new FaultDice(seed);
-        ClusterConfig config =
-                ClusterConfig.found(topology, CellLayout.of(topology, cells, 3)).foundedAt(featureLevel);
         estate = new Estate(config);
         world = new World(estate, Policies.named(Policies.DEFAULT));
         scheduler = world.scheduler();
