@@ -14,4 +14,10 @@ A new guarantee waited for an earlier query to end. Through a cell that `cell ad
 
 **Run again.** The tester's scripts hold on real processes, for a new cell and for one that was down during two changes.
 
-**Cost.** `GET /v1/topology` and the stored topology have one more optional field, of at most 4,096 pairs of numbers. A raise from before the upgrade was finished is not in it, so a new cell takes that one to be in full effect.
+**Cost.** `GET /v1/topology` and the stored topology have one more optional field, of at most 4,096 pairs of numbers.
+
+**The rest.** A raise from before level 2 was in no version, so a new cell took it to be in full effect, and gave the same guarantee away. Now the cell that makes a version lists all the raises that its own ledger has seen.
+That includes the version that raises the feature level, and the one that adds the cell. The author is the oldest cell that is not fenced, so it has been there for every raise that another has.
+`RaisedGuaranteesTest.aNewCellKnowsOfARaiseFromBeforeTheTopologyListedThem` failed before this, and `AmendmentTest` covers the rise of the level. It was not run on real processes.
+
+**What no cell can know,** by reading. Release 0.2.0 stored no raises in its checkpoints. A raise that it made is in full effect for old and new cells alike, as it was under that release.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param homes for each site that has moved, the cell that still decides its IDs
  * @param moves oldest first. The list only grows.
  * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
- * @param raises the {@link GuaranteeRaise}s since that level, for cells that are new or have missed a version
+ * @param raises the {@link GuaranteeRaise}s, from that level on, for cells that are new or have missed a version
  */
 public record Ownership(
         int foundingCells,

@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,19 @@ class AmendmentTest {
             Stream.concat(LINKS.stream(), Stream.of(link("eu1", "dxb", 10), link("ap1", "dxb", 20)))
                     .toList(),
             FIRST.topology().tenants());
+
+    @Test
+    void theVersionThatRaisesTheLevelListsTheGuaranteeRaisesThatItsAuthorHasSeen() {
+        TenantLimit red = new TenantLimit("red", null, null, null, null, null, null, null, null, Map.of("eu1", 2.0));
+        ClusterConfig old = FIRST.foundedAt(FeatureLevel.ONE).amend(new Topology(SITES, LINKS, List.of(red)));
+        List<GuaranteeRaise> seen = List.of(new GuaranteeRaise(Guarantees.ownPool("eu1", "red"), 2000));
+        assertThat(GuaranteeRaise.knownUnder(new Estate(old), List.of())).isEmpty();
+
+        ClusterConfig two = new Amendment(old, List.of(), seen).raise(FeatureLevel.TWO);
+        assertThat(GuaranteeRaise.knownUnder(new Estate(two), List.of())).isEqualTo(seen);
+        assertThat(new Amendment(two, List.of(), seen).raise(FeatureLevel.THREE).owners().raises())
+                .isEqualTo(two.owners().raises());
+    }
 
     @Test
     void aSuccessorUsesNoNumberThatALostCellMayHave() {

@@ -1,5 +1,9 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Batch;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,12 +45,24 @@ class RaisedGuaranteesTest {
     @Test
     void aNewCellKnowsWhichGuaranteeWaits() {
         regions.setTenants(OLD, NEW);
-        Assignment adding = new Assignment(true, List.of("eu1"), List.of(), null, null);
-        Answer added = regions.ask(
-                NA, new Request.Assign("nx", adding, regions.estate().charter().version()));
-        regions.stage.world.addCell(((Answer.Synced) added).charter());
-        regions.stage.runFor(10);
-        assertOnlyTheOldGuaranteeCanBeHad(regions.estate().suffixOf(3));
+        assertOnlyTheOldGuaranteeCanBeHad(addCell());
+    }
+
+    @Test
+    void aNewCellKnowsOfARaiseFromBeforeTheTopologyListedThem() {
+        regions.stage.world.setTampering(new Tampering() {
+            @Override
+            public Batch logged(Batch batch) {
+                List<Entry> entries = batch.entries().stream()
+                        .map(entry -> entry instanceof Entry.Amend amend ? withoutOwnership(amend.charter()) : entry)
+                        .toList();
+                return new Batch(batch.epoch(), batch.seq(), batch.timeMs(), entries);
+            }
+        });
+        regions.setTenants(OLD, NEW);
+        regions.stage.world.setTampering(Tampering.NONE);
+        assertThat(regions.estate().charter().owners().raises()).isEmpty();
+        assertOnlyTheOldGuaranteeCanBeHad(addCell());
     }
 
     @Test
@@ -62,6 +78,22 @@ class RaisedGuaranteesTest {
 
         assertThat(regions.submit(query("new", 100, "@eu0")).mayRun()).isFalse();
         regions.admit(query("old", 200, "@eu0"));
+    }
+
+    /** Returns the suffix of its IDs. */
+    private String addCell() {
+        Assignment adding = new Assignment(true, List.of("eu1"), List.of(), null, null);
+        Answer added = regions.ask(
+                NA, new Request.Assign("nx", adding, regions.estate().charter().version()));
+        regions.stage.world.addCell(((Answer.Synced) added).charter());
+        regions.stage.runFor(10);
+        return regions.estate().suffixOf(3);
+    }
+
+    /** As a version that was made below feature level 2. */
+    private static Entry withoutOwnership(ClusterConfig config) {
+        return new Entry.Amend(new ClusterConfig(
+                config.version(), config.topology(), config.cells(), config.resources(), config.featureLevel(), null));
     }
 
     private void assertOnlyTheOldGuaranteeCanBeHad(String suffix) {
