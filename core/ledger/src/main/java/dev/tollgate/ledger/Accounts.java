@@ -85,7 +85,8 @@ final class Accounts {
 
     /** A fenced cell may have spent until its fence, so that gets the latest date, once there is one. */
     private void dateFences() {
-        if (estate.has(Capability.BUDGET_PERIODS) && (provenDate == null || provenDate.bounds().hasLatest())) {
+        if (estate.has(Capability.BUDGET_PERIODS)
+                && (provenDate == null || provenDate.bounds().hasLatest())) {
             fences = fences.datedAt(latestDateMs());
         }
     }
@@ -199,7 +200,9 @@ final class Accounts {
                 return new Outcome.Refused("the fenced cell's leases may still run");
             }
             BillingPeriod period = BillingPeriod.of(estate.resource(resource).name());
-            if (period != null && (fences.isDated(borrower) || provenDate != null) && !fences.spentNothingIn(period, borrower, earliestDateMs())) {
+            if (period != null
+                    && (fences.isDated(borrower) || provenDate != null)
+                    && !fences.spentNothingIn(period, borrower, earliestDateMs())) {
                 return new Outcome.Refused("the fenced cell may have spent it");
             }
         }

@@ -69,7 +69,9 @@ final class BatchDatedSpending {
         Spent moved = now > spent.period()
                 ? new Spent(spent.resource(), now, 0, spent.earlier() + spent.amount())
                 : new Spent(spent.resource(), Math.min(spent.period(), now + 1), spent.amount(), spent.earlier());
-        return moved.earlier() == 0 || period.at(timeMs - Spending.CLOCK_ERROR_MS) < moved.period() ? moved : withoutEarlier(moved);
+        return moved.earlier() == 0 || period.at(timeMs - Spending.CLOCK_ERROR_MS) < moved.period()
+                ? moved
+                : withoutEarlier(moved);
     }
 
     private Spent withoutEarlier(Spent spent) {

@@ -1,12 +1,12 @@
 package dev.tollgate.ledger;
 
-import org.jspecify.annotations.Nullable;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Resource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cell's committed totals at one moment. Nothing changes them afterwards.

@@ -67,7 +67,10 @@ public record Snapshot(
      * @param dateMs that of the last batch, or 0
      * @param provenDate null until one is logged
      */
-    public record QuerySection(List<Spending.Spent> spent, long dateMs, @Nullable ProvenDate provenDate) {
+    public record QuerySection(
+            List<Spending.Spent> spent,
+            long dateMs,
+            @Nullable ProvenDate provenDate) {
         public QuerySection {
             spent = requireNonNullElseGet(spent, List::of);
         }

@@ -1,10 +1,10 @@
 package dev.tollgate.model;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +35,10 @@ class AmendmentTest {
 
         ClusterConfig two = new Amendment(old, List.of(), seen).raise(FeatureLevel.TWO);
         assertThat(GuaranteeRaise.knownUnder(new Estate(two), List.of())).isEqualTo(seen);
-        assertThat(new Amendment(two, List.of(), seen).raise(FeatureLevel.THREE).owners().raises())
+        assertThat(new Amendment(two, List.of(), seen)
+                        .raise(FeatureLevel.THREE)
+                        .owners()
+                        .raises())
                 .isEqualTo(two.owners().raises());
     }
 

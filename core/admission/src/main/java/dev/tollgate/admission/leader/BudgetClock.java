@@ -151,11 +151,15 @@ final class BudgetClock {
 
     /** It begins once the upgrade has ended, and most sites have been heard. */
     private boolean provesDays() {
-        return proven != null || (states.estate().has(Capability.PROVEN_DAYS) && calendar.bounds().hasLatest());
+        return proven != null
+                || (states.estate().has(Capability.PROVEN_DAYS)
+                        && calendar.bounds().hasLatest());
     }
 
     private static long dayOf(Message.@Nullable Gossip gossip) {
-        Long day = gossip == null || gossip.status() == null ? null : gossip.status().day();
+        Long day = gossip == null || gossip.status() == null
+                ? null
+                : gossip.status().day();
         return day == null ? Long.MIN_VALUE : day;
     }
 

@@ -11,7 +11,6 @@ import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
-import dev.tollgate.model.BillingPeriod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +30,6 @@ public final class BorrowedLoan extends Loan {
     private long lapsesProposed;
 
     /** What may be spent of a budget changes with it. */
-
     BorrowedLoan(LeaderContext context, Peer owner, Runnable onCoverChange) {
         super(context, owner, owner.cell, context.states().cell());
         this.onCoverChange = onCoverChange;
@@ -251,7 +249,8 @@ public final class BorrowedLoan extends Loan {
         if (resource.rule == LoanRule.BUDGET) {
             return (open || openShare(resource) > 0)
                     && terms().coversSpending(
-                                    resource.resource(), context.calendar().bounds().latestMs());
+                                    resource.resource(),
+                                    context.calendar().bounds().latestMs());
         }
         return open && fitsItsHealth(resource, offer);
     }

@@ -108,7 +108,8 @@ public final class AdminHandler {
     }
 
     private Amendment amendment() {
-        return new Amendment(states.estate().charter(), fencedCells(), states.ledger().raises());
+        return new Amendment(
+                states.estate().charter(), fencedCells(), states.ledger().raises());
     }
 
     private List<String> fencedCells() {

@@ -92,7 +92,8 @@ public final class PlanningTurns {
     /** A plan rests on the topology, and its bill on the date. */
     private long plansFrom() {
         long boundedFrom = needsLatestDate ? context.calendar().boundedFrom() : Timeline.LONG_AGO;
-        return Math.max(context.peers().behindUntil(), Math.max(context.calendar().knownFrom(), boundedFrom));
+        return Math.max(
+                context.peers().behindUntil(), Math.max(context.calendar().knownFrom(), boundedFrom));
     }
 
     /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */

@@ -93,7 +93,8 @@ final class DateReports {
 
     /** Anchors on the nearest agents that answer, given the bounds at that time. An agent that has one among {@code kept} keeps it. */
     List<Anchor> anchors(DateBounds bounds, long at, List<Anchor> kept) {
-        Map<Long, Anchor> byClock = kept.stream().collect(Collectors.toMap(Anchor::clock, one -> one, (one, same) -> one));
+        Map<Long, Anchor> byClock =
+                kept.stream().collect(Collectors.toMap(Anchor::clock, one -> one, (one, same) -> one));
         return bySite.values().stream()
                 .sorted(Comparator.<Report>comparingLong(report -> report.heardAt - report.sentAt)
                         .thenComparingLong(report -> report.reading.clock()))

@@ -35,9 +35,10 @@ public record LeaderContext(
                 new Proposals(opening.epoch(), time, states, outbox),
                 new Silences(view.estate(), time),
                 clocks,
-                new Calendar(view.dateMs(), view.provenDate(), time, () -> (int) states.estate().topology().sites().stream()
-                        .filter(site -> site.state() != Site.State.RETIRED)
-                        .count()),
+                new Calendar(
+                        view.dateMs(), view.provenDate(), time, () -> (int) states.estate().topology().sites().stream()
+                                .filter(site -> site.state() != Site.State.RETIRED)
+                                .count()),
                 new GuardedPricing(policy, view.estate(), view.cell(), outbox),
                 outbox);
     }

@@ -80,7 +80,9 @@ public final class Problems {
     }
 
     private static Problem dateInDoubt(String cell, long doubtMs) {
-        String known = doubtMs == Long.MAX_VALUE ? " cannot tell the date" : " knows the date only to within " + roughly(doubtMs);
+        String known = doubtMs == Long.MAX_VALUE
+                ? " cannot tell the date"
+                : " knows the date only to within " + roughly(doubtMs);
         return new Problem(
                 Problem.DATE_IN_DOUBT,
                 cell,

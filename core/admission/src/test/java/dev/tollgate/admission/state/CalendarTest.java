@@ -219,7 +219,9 @@ class CalendarTest {
                 }
                 calendar.review();
                 calendar.read(ownMs);
-                assertThat(calendar.dateMs() - dateMs(0)).as("in term %d", election).isBetween(-30_000L, 30_000L);
+                assertThat(calendar.dateMs() - dateMs(0))
+                        .as("in term %d", election)
+                        .isBetween(-30_000L, 30_000L);
                 time.moveTo(time.now() + (second < 29 ? Timeline.SECOND : 0));
             }
         }
@@ -279,7 +281,8 @@ class CalendarTest {
     }
 
     private Calendar unanchored(int logged, int sites) {
-        return new Calendar(dateMs(logged), new ProvenDate(DateBounds.ofMs(dateMs(logged)), List.of()), time, () -> sites);
+        return new Calendar(
+                dateMs(logged), new ProvenDate(DateBounds.ofMs(dateMs(logged)), List.of()), time, () -> sites);
     }
 
     private Calendar successorOf(Calendar last, int sites) {
@@ -287,7 +290,8 @@ class CalendarTest {
     }
 
     private void assertBoundsHold(Calendar calendar) {
-        assertThat(dateMs(0)).isBetween(calendar.bounds().earliestMs(), calendar.bounds().latestMs());
+        assertThat(dateMs(0))
+                .isBetween(calendar.bounds().earliestMs(), calendar.bounds().latestMs());
     }
 
     private void pass(Calendar calendar, int seconds, int own) {

@@ -1,6 +1,5 @@
 package dev.tollgate.simulation.faults;
 
-import java.util.Comparator;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
@@ -13,8 +12,8 @@ import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -146,8 +145,17 @@ final class WrongDates {
         Input input = new Input("", List.of(link.a()), gb, 0.1, 0, false, null, List.of(link.a(), link.b()));
         String id = "spend" + count++ + "@" + (dice.chance(0.5) ? link.a() : link.b());
         String name = tenant.name().equals(TenantLimit.OTHERS) ? "default" : tenant.name();
-        Query query = Query.builder(id, 3600, List.of(input)).value(1e9).tenant(name).leaseS(2).computeSites(List.of(link.b())).build();
+        Query query = Query.builder(id, 3600, List.of(input))
+                .value(1e9)
+                .tenant(name)
+                .leaseS(2)
+                .computeSites(List.of(link.b()))
+                .build();
         int home = estate.homeOf(id);
-        world.ask(world.group(home).leader().site(), home, new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS), answer -> {});
+        world.ask(
+                world.group(home).leader().site(),
+                home,
+                new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS),
+                answer -> {});
     }
 }

@@ -3,7 +3,6 @@ package dev.tollgate.simulation.invariants;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import java.util.HashMap;
@@ -51,7 +50,9 @@ public final class BudgetsHoldByTrueTime implements Invariant {
         long limit = capacities.limitFor(id, name);
         if (total > limit) {
             throw new Violation(
-                    this, "%s takes %s to %d millionths of a dollar in one true period, of %d".formatted(id, name, total, limit));
+                    this,
+                    "%s takes %s to %d millionths of a dollar in one true period, of %d"
+                            .formatted(id, name, total, limit));
         }
     }
 }

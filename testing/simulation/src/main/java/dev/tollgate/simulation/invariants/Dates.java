@@ -52,7 +52,9 @@ final class Dates implements Invariant.Bookkeeper {
     @Override
     public void committed(int cell, Applied applied) {
         Batch batch = uncommitted.remove(new Place(cell, applied.epoch(), applied.seq()));
-        if (batch != null || !committed.containsKey(cell) || !applied.books().estate().has(Capability.BUDGET_PERIODS)) {
+        if (batch != null
+                || !committed.containsKey(cell)
+                || !applied.books().estate().has(Capability.BUDGET_PERIODS)) {
             committed.put(cell, batch == null ? world.wallMs() : batch.timeMs());
         }
         if (batch == null) {

@@ -1,13 +1,13 @@
 package dev.tollgate.simulation.invariants;
 
-import dev.tollgate.model.Capability;
-import dev.tollgate.ledger.DateBounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Resource;

@@ -112,7 +112,8 @@ class BudgetDaysTest {
     }
 
     private void moveToBeforeMidnight(int seconds) {
-        regions.stage.world.moveDateOn(Duration.ofMillis(Regions.DAY_MS - seconds * 1000L - regions.stage.world.wallMs()));
+        regions.stage.world.moveDateOn(
+                Duration.ofMillis(Regions.DAY_MS - seconds * 1000L - regions.stage.world.wallMs()));
     }
 
     private boolean spends(int cell, double usd) {

@@ -30,7 +30,6 @@ import dev.tollgate.simulation.invariants.Invariant;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -172,11 +171,12 @@ class DaysInDoubtTest {
 
     @Test
     void seedsWithWrongDatesKeepEveryPromise() {
-        assertThat(budgetSeeds().map(seed -> Simulation.withWrongDates(seed)
-                        .run(null)
-                        .counts()
-                        .getOrDefault("reject over_budget", 0L))
-                .sum())
+        assertThat(budgetSeeds()
+                        .map(seed -> Simulation.withWrongDates(seed)
+                                .run(null)
+                                .counts()
+                                .getOrDefault("reject over_budget", 0L))
+                        .sum())
                 .isPositive();
     }
 
@@ -187,7 +187,8 @@ class DaysInDoubtTest {
 
     @Test
     void theSeedsCatchALedgerThatEndsADayWhichMayNotBeOver() {
-        assertCaught(bounds -> bounds.hasLatest() ? new DateBounds(bounds.latestMicros(), bounds.latestMicros()) : bounds);
+        assertCaught(
+                bounds -> bounds.hasLatest() ? new DateBounds(bounds.latestMicros(), bounds.latestMicros()) : bounds);
     }
 
     /** The bug changes the bounds that the ledger goes by. */
@@ -221,10 +222,14 @@ class DaysInDoubtTest {
     }
 
     private void found(int sites, int level) {
-        List<String> names = IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
+        List<String> names =
+                IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
         Topology topology = new Topology(
                 names.stream().map(name -> new Site(name, "r", 1, 100)).toList(),
-                names.stream().skip(1).map(name -> new Link("s0", name, 10, 0.02, 20)).toList(),
+                names.stream()
+                        .skip(1)
+                        .map(name -> new Link("s0", name, 10, 0.02, 20))
+                        .toList(),
                 List.of(Regions.withDailyBudget("default", 1)));
         Cell only = new Cell("c", names, List.of("s0", "s0", "s0"));
         stage = new Stage(ClusterConfig.found(topology, List.of(only)).foundedAt(level), 1, Invariant.class);
@@ -248,12 +253,18 @@ class DaysInDoubtTest {
     }
 
     private List<String> problems() {
-        return Problems.seenBy(stage.estate, cell.leader().peek()).stream().map(Problem::kind).toList();
+        return Problems.seenBy(stage.estate, cell.leader().peek()).stream()
+                .map(Problem::kind)
+                .toList();
     }
 
     private String spend(double usd) {
         Input input = new Input("", List.of("s0"), usd / 0.02, 1, 0, false, null, List.of("s0", "s1"));
-        Query query = Query.builder("q" + ids++ + "@s0", 3600, List.of(input)).value(1e9).leaseS(2).computeSites(List.of("s1")).build();
+        Query query = Query.builder("q" + ids++ + "@s0", 3600, List.of(input))
+                .value(1e9)
+                .leaseS(2)
+                .computeSites(List.of("s1"))
+                .build();
         List<Answer> answers = new ArrayList<>();
         cell.leader().request(new Request.Submit(query, 10_000), answers::add);
         for (int steps = 0; steps < 1200 && answers.isEmpty(); steps++) {

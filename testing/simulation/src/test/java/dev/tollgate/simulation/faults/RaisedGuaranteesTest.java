@@ -1,19 +1,19 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.replay.world.Tampering;
-import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.ledger.Entry;
-import dev.tollgate.ledger.Batch;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Tampering;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +93,13 @@ class RaisedGuaranteesTest {
     /** As a version that was made below feature level 2. */
     private static Entry withoutOwnership(ClusterConfig config) {
         return new Entry.Amend(new ClusterConfig(
-                config.version(), config.topology(), config.cells(), config.resources(), config.featureLevel(), null));
+                config.version(),
+                config.topology(),
+                config.cells(),
+                config.resources(),
+                config.featureLevel(),
+                null,
+                config.clusterId()));
     }
 
     private void assertOnlyTheOldGuaranteeCanBeHad(String suffix) {
