@@ -53,7 +53,7 @@ final class EveryQueryEnds {
             if (!calls.open().isEmpty() && scheduler.now() > calmAt + TO_SETTLE) {
                 throw new Violation(this, "still open: " + calls.open().get(0));
             }
-            if (anyUndecided() && scheduler.now() > calmAt + TO_SETTLE) {
+            if (anyOwedADecision() && scheduler.now() > calmAt + TO_SETTLE) {
                 throw new Violation(this, "a query was never decided");
             }
             if (scheduler.now() > calmAt + TO_DRAIN) {
@@ -68,6 +68,13 @@ final class EveryQueryEnds {
         return world.groups().stream()
                 .flatMap(group -> group.running().stream())
                 .anyMatch(leader -> leader.peek().waiting() > 0);
+    }
+
+    /** One that fits after its client has left is kept for its lease's length, so it has as long to go as a lease. */
+    private boolean anyOwedADecision() {
+        return world.groups().stream()
+                .flatMap(group -> group.running().stream())
+                .anyMatch(leader -> leader.peek().waiting() > leader.unclaimedQueries());
     }
 
     private Optional<String> unfinished() {
