@@ -5,6 +5,7 @@ import static dev.tollgate.model.BillingPeriod.DAY;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.Proposals;
 import dev.tollgate.admission.state.ResourceState;
@@ -65,6 +66,10 @@ final class BudgetClock {
         loggedMs = states.ledger().dateMs();
     }
 
+    void register(Parts parts) {
+        parts.at(Parts.Moment.SWEEP, this::sweep);
+    }
+
     /** Takes this machine's date. */
     void read(long wallMs) {
         if (provesDays() && calendar.isInDoubt()) {
@@ -101,7 +106,7 @@ final class BudgetClock {
         proposals.flushIfDue(calendar.dateMs());
     }
 
-    void sweep() {
+    private void sweep() {
         calendar.review();
         if (suspended) {
             suspend(true); // For a budget that is new.

@@ -1,6 +1,7 @@
 package dev.tollgate.admission.leader;
 
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.PriceNotes;
@@ -20,8 +21,15 @@ final class PriceCheckpoint {
         context.pricing().recall(inherited.figures(), Math.max(0, inherited.ageMs()) / 1e3);
     }
 
+    void register(Parts parts) {
+        parts.at(Parts.Moment.SWEEP, () -> {
+            context.pricing().advance(context.states(), context.time().nowS());
+            writeIfDue();
+        });
+    }
+
     /** An idle cell writes nothing. */
-    void writeIfDue() {
+    private void writeIfDue() {
         long seq = context.states().ledger().lastSeq();
         if (context.time().now() - writtenAt >= PERIOD && seq > lastSeq) {
             writtenAt = context.time().now();

@@ -2,6 +2,7 @@ package dev.tollgate.admission.loans;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -35,12 +36,16 @@ public final class CellLoans {
         takeUpEstate();
     }
 
+    public void register(Parts parts) {
+        parts.at(Parts.Moment.AMENDMENT, this::takeUpEstate);
+    }
+
     /** Called when a term has been granted, or leases may have ended with one. */
     public void listen(Runnable listener) {
         onCoverChange = listener;
     }
 
-    public void takeUpEstate() {
+    private void takeUpEstate() {
         lender.takeUpEstate();
         List<Peer> peers = context.peers().all();
         for (Peer peer : peers.subList(lent.size(), peers.size())) {

@@ -2,7 +2,9 @@ package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.cells.RollbackDetector;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.Peers;
 import dev.tollgate.admission.state.ResourceState;
@@ -47,15 +49,31 @@ public final class AdminHandler {
         states = context.states();
     }
 
-    public void sync(Consumer<Answer> reply) {
+    public void register(Parts parts, RollbackDetector rollbacks) {
+        parts.serve(Request.Amend.class, (amend, reply) -> amend(amend.topology(), amend.baseVersion(), reply));
+        parts.serve(
+                Request.Assign.class,
+                (assign, reply) -> assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply));
+        parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), reply));
+        parts.serve(Request.Report.class, (report, reply) -> report(reply));
+        parts.serve(Request.RaiseFeatureLevel.class, this::raiseFeatureLevel);
+        parts.serve(Request.Sync.class, (sync, reply) -> sync(reply));
+        parts.at(Parts.Moment.SWEEP, () -> {
+            if (!rollbacks.awaited() && !rollbacks.wentBack()) {
+                raiseOldData();
+            }
+        });
+    }
+
+    private void sync(Consumer<Answer> reply) {
         context.proposals().add(new Entry.Barrier(), reply, outcome -> synced());
     }
 
-    public void report(Consumer<Answer> reply) {
+    private void report(Consumer<Answer> reply) {
         context.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Reported(cellReport()));
     }
 
-    public void amend(Topology topology, long baseVersion, Consumer<Answer> reply) {
+    private void amend(Topology topology, long baseVersion, Consumer<Answer> reply) {
         ClusterConfig clusterConfig = states.estate().charter();
         ClusterConfig next;
         try {
@@ -76,7 +94,7 @@ public final class AdminHandler {
     }
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
-    public void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
+    private void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
         if (peers.isFenced(states.cell())) {
             reply.accept(whyNotAmending());
             return;
@@ -116,7 +134,7 @@ public final class AdminHandler {
         return peers.fencedCells().stream().map(this::cellName).toList();
     }
 
-    public void raiseFeatureLevel(Request.RaiseFeatureLevel raise, Consumer<Answer> reply) {
+    private void raiseFeatureLevel(Request.RaiseFeatureLevel raise, Consumer<Answer> reply) {
         ClusterConfig config = states.estate().charter();
         if (config.featureLevel() >= raise.level()) {
             sync(reply);
@@ -132,7 +150,7 @@ public final class AdminHandler {
     }
 
     /** Data from before the last release is opened only after a full stop. Nodes of the last release may still run. */
-    public void raiseOldData() {
+    private void raiseOldData() {
         if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)
                 && peers.allSay(
                         gossip -> gossip.status() != null && gossip.status().bounds() != null)) {
@@ -140,7 +158,7 @@ public final class AdminHandler {
         }
     }
 
-    public void fence(String name, Consumer<Answer> reply) {
+    private void fence(String name, Consumer<Answer> reply) {
         int cell = states.estate().cellIndex(name);
         if (cell == Estate.NONE) {
             reply.accept(new Answer.Invalid("cell", "names no cell. The capacity view lists them."));

@@ -1,6 +1,9 @@
 package dev.tollgate.admission.requests;
 
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.admission.status.Problems;
@@ -8,6 +11,7 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Problem;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +32,16 @@ public final class ProblemLog {
         settledAt = context.time().now() + SETTLING;
     }
 
+    public void register(Parts parts, Supplier<CellReport> reports) {
+        parts.serve(Request.LogProblems.class, (request, reply) -> {
+            CellReport report = reports.get().withReplicas(request.replicas());
+            look(report);
+            reply.accept(new Answer.Reported(report));
+        });
+    }
+
     /** A problem counts once two looks in a row have seen it, so a hiccup leaves no record. */
-    public void look(CellReport report) {
+    private void look(CellReport report) {
         List<Problem> seen = Problems.seenBy(context.states().estate(), report);
         List<Problem> lasting = seen.stream()
                 .filter(problem -> seenLast.contains(key(problem)))

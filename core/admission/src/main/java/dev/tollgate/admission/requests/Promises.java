@@ -7,6 +7,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.admission.loans.BorrowedLoan;
 import dev.tollgate.admission.loans.CellLoans;
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Pins;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
@@ -72,6 +73,11 @@ public final class Promises {
         loans.listen(() -> time.at(time.now(), this::wake));
     }
 
+    public void register(Parts parts) {
+        parts.at(Parts.Moment.SWEEP, this::sweep);
+        parts.at(Parts.Moment.RESIGNATION, this::resign);
+    }
+
     public Consumer<Answer> guarding(Request request, Consumer<Answer> reply) {
         return answer -> {
             if (answer instanceof Answer.Recorded recorded && recorded.record().held()) {
@@ -90,11 +96,11 @@ public final class Promises {
         };
     }
 
-    public void sweep() {
+    private void sweep() {
         down.sweep();
     }
 
-    public void resign() {
+    private void resign() {
         waiters.forEach(waiter -> waiter.reply.accept(Answer.RESIGNED));
         waiters.clear();
     }

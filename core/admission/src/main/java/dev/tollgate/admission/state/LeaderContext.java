@@ -42,4 +42,13 @@ public record LeaderContext(
                 new GuardedPricing(policy, view.estate(), view.cell(), outbox),
                 outbox);
     }
+
+    public void register(Parts parts) {
+        parts.at(Parts.Moment.AMENDMENT, () -> {
+            silences.takeUp(states.estate());
+            pricing.amend(states.estate());
+            peers.takeUpEstate();
+        });
+        parts.at(Parts.Moment.RESIGNATION, proposals::abandon);
+    }
 }
