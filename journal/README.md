@@ -32,6 +32,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Moving a running query](replacing.md)
 - [Ownership that can move](ownership.md)
 - [The feature level](feature-level.md)
+- [Splitting what every feature touches](room-to-grow.md)
 - [Founding, and cells that go back in time](founding.md)
 - [Replicating the ledger](replication.md)
 - [The restart rule](restart-rule.md)
