@@ -72,3 +72,9 @@ In both, the nodes that answer say just what they would after a plain crash of t
 was decided anew. That is what a cluster of 00a83f6 looks like after its folders were moved, and those must open as they are. The manual said that no copy has a seal, and now names this exception.
 
 **Cost.** After a restart of everything, a cell waits 30 s if any replica or agent is silent, even a retired site's or a fenced cell's. It stays down while most of its sites' agents are. If they have lost their files too, as new pods have, it waits for all of them.
+
+## A second check
+
+Another model read the argument, and agreed that no rule can both notice every rollback and recover by itself from every power failure. It disputed the words "cannot be refused".
+Refusing is possible: a cell could wait for every node, or for an operator, after each restart of all its replicas. That would stop the case as it was reported, where a witness lives but is silent,
+and would turn a power failure that also kills one machine into an outage that needs an operator. So `impossible` holds only together with recovery that needs no operator, which we chose to keep.
