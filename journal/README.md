@@ -12,6 +12,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Floors, and a place on spare](floors.md)
 - [Baselines for deadlines](deadline-baselines.md)
 - [Bringing deadlines on to the released code](deadlines-port.md)
+- [A faster replay](replay-speed.md)
 - [Bursts](bursts.md)
 - [Prices after a spell of high values](slumps.md)
 - [Herding](herding.md)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +63,14 @@ class SupersededPromisesTest {
         Outcome.Found found =
                 (Outcome.Found) after(FeatureLevel.THREE, submitter, steps).apply(new Entry.Read(id));
         assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", waitS));
+    }
+
+    @Test
+    @KnownBug("NEW512")
+    void aResumeStopsWaitingOnceTheEarlierHolderHasEndedBothOfItsQueries() {
+        TwoCells cells = after(FeatureLevel.THREE, "a", "less:r:a resume:r:b complete:q:a cancel:r:a");
+        Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("r"));
+        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", 0));
     }
 
     @Test
