@@ -44,9 +44,9 @@ record Dialect(char separator, boolean quoted) {
         }
         List<String> lines =
                 String.join(String.valueOf(separator), cells).lines().toList();
-        return lines.size() > 1
-                && width(lines.get(0)) >= headerWidth
-                && width(lines.get(lines.size() - 1)) >= headerWidth;
+        // Rows that leave out their last cells are whole too, and so is the row that joining them gives.
+        int whole = Math.min(headerWidth, cells.size());
+        return lines.size() > 1 && width(lines.get(0)) >= whole && width(lines.get(lines.size() - 1)) >= whole;
     }
 
     private long width(String line) {

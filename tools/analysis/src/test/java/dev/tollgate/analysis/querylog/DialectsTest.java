@@ -99,6 +99,16 @@ class DialectsTest {
     }
 
     @Test
+    void quotesInTwoShortRowsDoNotJoinThem() {
+        String log = """
+                JobID|JobName|User|Start|End|cpu_s|tables|Comment
+                1|"nightly|ana|%1$s|t
+                2|rollup"|cy|%1$s|t
+                """.formatted(TIMES).replace("|", ",");
+        assertThatThrownBy(() -> imported(log, null)).hasMessageContainingAll("line 2 ", "--quotes text");
+    }
+
+    @Test
     void aJobThatALineBreakHasCutIsRefusedInBothPieces() throws IOException {
         Imported all = imported("JobID|Start|End|cpu_s|tables|JobName|User\n1|" + TIMES + "|t|two\nlines|ana\n", null);
         assertThat(all.trace()).isEmpty();
