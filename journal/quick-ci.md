@@ -55,6 +55,8 @@ in one whole `./mvnw verify`, since each compilation loads Error Prone anew. `.m
 
 ## What went wrong
 
+- The first whole run had the clusters of `tools/cli` beside the upgrade, Python and the unit tests. They took about 110 GB together, and with other work on the machine the load reached 350.
+  The kernel killed a test's JVM, `HttpTransportTest` lost a connection, and six crash points found no leader within a minute. Those clusters now run with only the simulation and Spin beside them, which gives up the aim of 10 minutes.
 - Failsafe takes no notice of `-DskipTests`, so the first version's build ran every `*IT`. A dry run hid that, and the first real run showed it.
 - `-Dquick` also disables `ArchiveIT`, so testing with it would have dropped that test in silence. The test stage names the profiles to leave out instead.
 - A script's background commands ignore SIGINT, and their children inherit that. Suites start under job control, which also lets the script end each one's whole group.
