@@ -66,3 +66,8 @@ in one whole `./mvnw verify`, since each compilation loads Error Prone anew. `.m
 - With JUnit's dry run, and stand-ins for the suites outside Maven, the test stage named the same 277 classes as there are `*Test` and `*IT` files under `src/test/java`.
 - A planted null fails its module's lint. A planted failing test, a badly formatted JavaScript file and a shellcheck warning each failed the run, and were named in its summary. So were stand-ins that were killed or missing.
 - `.ci/quick` took 69 s for a change to two small modules.
+
+## The whole run
+
+It took 1,251 s on 32 cores, with other work beside its first minutes. That is no quicker than before. The build and the lint took under two minutes, the clusters of `tools/cli` 560 s,
+and the other suites the rest. Those clusters keep every core busy, so they must use less CPU before the run can be much shorter.
