@@ -6,6 +6,9 @@ cores=$(nproc)
 logs=$PWD/target/ci
 rm -rf "$logs" && mkdir -p "$logs"
 
+# A local cluster sizes its heaps and compilers as if it had the machine to itself, and here several share it.
+export TOLLGATE_NODE_OPTIONS="-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -Xms64m -XX:-UseTransparentHugePages"
+
 # The running suites, by process ID.
 declare -A suite_name=() suite_cores=() suite_start=() suite_log=()
 busy_cores=0 summary=() failed=()
@@ -110,4 +113,4 @@ build_spark_trial() { ./mvnw -B --no-transfer-progress -f testing/spark/pom.xml 
 check_shell() { git grep --untracked -lE '^#(!/usr/bin/env |!/bin/| shellcheck shell=)bash' -- ':!*.md' | xargs shellcheck -x; }
 
 # For suites that only compute, so that they give way to those with time limits.
-yielding() { renice -n 15 -p "$BASHPID" >/dev/null && "$@"; }
+yielding() { renice -n 10 -p "$BASHPID" >/dev/null && "$@"; }

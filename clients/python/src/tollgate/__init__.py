@@ -1,8 +1,8 @@
 """A client for Tollgate, which decides whether an analytics query runs, and where."""
 
 from .client import Client
-from .errors import Conflict, LeaseLost, NotAdmitted, Refused, TollgateError, Unavailable
-from .model import Actual, Blocker, Input, Part, Placement, Query, Record
+from .errors import Conflict, GaveUp, LeaseLost, NotAdmitted, Preempted, Refused, TollgateError, Unavailable
+from .model import Actual, Blocker, Deadline, Input, Part, Placement, Query, Record, Speed
 from .reservation import Reservation
 
 __all__ = [
@@ -10,15 +10,19 @@ __all__ = [
     "Blocker",
     "Client",
     "Conflict",
+    "Deadline",
+    "GaveUp",
     "Input",
     "LeaseLost",
     "NotAdmitted",
     "Part",
     "Placement",
+    "Preempted",
     "Query",
     "Record",
     "Refused",
     "Reservation",
+    "Speed",
     "TollgateError",
     "Unavailable",
 ]

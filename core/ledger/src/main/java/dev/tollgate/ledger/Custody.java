@@ -35,7 +35,12 @@ public record Custody(
      * @param sinceMs the lease time at which it logged the move in this form, with the operator's latest word
      * @param vacated the cells that have said that they hold nothing under it. They cannot take more.
      */
-    public record Closing(long sinceMs, Ownership.Move move, List<Integer> vacated, boolean drained) {}
+    public record Closing(long sinceMs, Ownership.Move move, List<Integer> vacated, boolean drained) {
+        /** The lease time by which that fenced cell's queries have ended. */
+        public long runOutAtMs(int fenced, Fences fences) {
+            return Fences.runOutAtMs(Math.max(fences.atMs()[fenced], sinceMs), move.leasesEndInS(fenced));
+        }
+    }
 
     public Custody {
         closings = requireNonNullElse(closings, List.of());

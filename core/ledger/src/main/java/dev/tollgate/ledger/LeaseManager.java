@@ -169,15 +169,21 @@ final class LeaseManager {
             return last;
         }
         String present = last != null ? last.holder() : submitterOf(held);
-        long othersUntilMs = replaced.predecessorsOf(held.id).stream()
-                .mapToLong(Snapshot.HeldLease::deadlineMs)
-                .reduce(last == null ? 0 : last.aloneAtMs(), Math::max);
+        long othersUntilMs = last == null ? 0 : last.earlierHoldersUntilMs();
         // Under one name, an ending could be either holder's.
         boolean canBeToldApart = present != null && !present.equals(holder);
         return new Snapshot.Resumption(
-                holder,
-                Math.max(othersUntilMs, held.stored().deadlineMs()),
-                canBeToldApart ? new Snapshot.PreviousHolder(requireNonNull(present), othersUntilMs) : null);
+                        holder,
+                        Math.max(othersUntilMs, held.stored().deadlineMs()),
+                        canBeToldApart ? new Snapshot.PreviousHolder(requireNonNull(present), othersUntilMs) : null,
+                        null)
+                .waitingForReplaced(replacedUntilMs(held));
+    }
+
+    private long replacedUntilMs(Leases.Held held) {
+        return replaced.predecessorsOf(held.id).stream()
+                .mapToLong(Snapshot.HeldLease::deadlineMs)
+                .reduce(0, Math::max);
     }
 
     /**
@@ -201,7 +207,7 @@ final class LeaseManager {
     private Outcome stopped(String id, String holder) {
         Leases.Held held = live(id);
         if (held != null && held.resumption != null && held.resumption.previous() != null) {
-            held.resumption = held.resumption.afterStopOf(holder);
+            held.resumption = held.resumption.afterStopOf(holder).waitingForReplaced(replacedUntilMs(held));
             changed.add(held.stored());
         }
         return read(id);
@@ -221,6 +227,9 @@ final class LeaseManager {
         replaced.givenUp(id);
         if (latest != null && !latest.id.equals(id)) {
             takeUpOwnRate(latest);
+            if (latest.resumption != null && latest.resumption.ownAloneAtMs() != null) {
+                latest.resumption = latest.resumption.waitingForReplaced(replacedUntilMs(latest));
+            }
             changed.add(latest.stored());
         }
         Leases.Held held = live(id);

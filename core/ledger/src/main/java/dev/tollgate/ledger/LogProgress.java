@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param seen by cell
  * @param wentBack another cell has seen this log further along, so it lacks what was once committed
  * @param stop set with {@code wentBack}, except in a checkpoint of release 0.3.0 or earlier
+ * @param archived null until a leader has begun an archive
  */
 public record LogProgress(
         Lineage lineage,
         Map<Integer, Lineage.Mark> seen,
         boolean wentBack,
-        @Nullable Stop stop) {
+        @Nullable Stop stop,
+        @Nullable ArchiveMark archived) {
     /**
      * How things stood when the cell stopped, so that the check can be made again after any number of elections.
      *
@@ -26,7 +28,7 @@ public record LogProgress(
     public record Stop(Lineage lineage, List<Integer> fencedCells, boolean certain) {}
 
     static LogProgress from(long epoch, long batch) {
-        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null);
+        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null, null);
     }
 
     /** Whether it has stopped on gossip that may have been meant for another cell. */
@@ -45,23 +47,34 @@ public record LogProgress(
     }
 
     LogProgress after(Batch batch) {
-        return new LogProgress(lineage.after(batch), seen, wentBack, stop);
+        return new LogProgress(lineage.after(batch), seen, wentBack, stop, archived);
     }
 
     LogProgress having(Map<Integer, Lineage.Mark> marks) {
         Map<Integer, Lineage.Mark> all = new TreeMap<>(seen);
         all.putAll(marks);
-        return new LogProgress(lineage, all, wentBack, stop);
+        return new LogProgress(lineage, all, wentBack, stop, archived);
     }
 
     /** A repeat keeps the first stop, since a later lineage would let the mark that caused it pass as too old. */
     LogProgress foundBehind(List<Integer> fencedCells, boolean certain) {
         return wentBack && !certain
                 ? this
-                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain));
+                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain), archived);
+    }
+
+    /** The last event that replicas need not keep, or zero. */
+    public long archivedSeq() {
+        return archived == null ? 0 : archived.lastSeq();
+    }
+
+    LogProgress archivedUpTo(ArchiveMark mark) {
+        return archived == null || mark.lastSeq() > archivedSeq()
+                ? new LogProgress(lineage, seen, wentBack, stop, mark)
+                : this;
     }
 
     LogProgress resumed() {
-        return mayResume() ? new LogProgress(lineage, seen, false, null) : this;
+        return mayResume() ? new LogProgress(lineage, seen, false, null, archived) : this;
     }
 }

@@ -85,6 +85,7 @@ public record Snapshot(
      * @param someShares if only some do, its claims on those
      * @param transfer null if it has no bill, or was admitted below level 2
      * @param run null if it was admitted below level 2
+     * @param runLimitMs the lease time that no deadline passes, or null if its tenant had no {@code max_run_s}
      */
     public record HeldLease(
             String id,
@@ -96,7 +97,8 @@ public record Snapshot(
             @Nullable Resumption resumption,
             @Nullable Claims someShares,
             @Nullable Transfer transfer,
-            @Nullable Run run) {
+            @Nullable Run run,
+            @Nullable Long runLimitMs) {
         /** For one of its borrowed quotas. */
         public boolean restsOnShareOf(int quota) {
             return onShares().amountOf(quota) > 0;
@@ -118,7 +120,17 @@ public record Snapshot(
 
         HeldLease pinnedToItsDeadline() {
             return new HeldLease(
-                    id, claims, lengthMs, deadlineMs, deadlineMs, onShare, resumption, someShares, transfer, run);
+                    id,
+                    claims,
+                    lengthMs,
+                    deadlineMs,
+                    deadlineMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    run,
+                    runLimitMs);
         }
 
         /** Of these claims, those on borrowed quotas rest on standing shares. */
@@ -132,18 +144,32 @@ public record Snapshot(
      *
      * @param aloneAtMs the lease time by which no earlier holder is promised any of it
      * @param previous null if the holder that it took over from has no name, or has said that it has stopped
+     * @param ownAloneAtMs what {@code aloneAtMs} would be but for the queries that this one replaced. Null if no sooner.
      */
     public record Resumption(
-            String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
+            String holder,
+            long aloneAtMs,
+            @Nullable PreviousHolder previous,
+            @Nullable Long ownAloneAtMs) {
+        long earlierHoldersUntilMs() {
+            return ownAloneAtMs == null ? aloneAtMs : ownAloneAtMs;
+        }
+
+        /** Waits for the lease's earlier holders, and for replaced queries whose room is kept until then. */
+        Resumption waitingForReplaced(long untilMs) {
+            long ownMs = earlierHoldersUntilMs();
+            return new Resumption(holder, Math.max(ownMs, untilMs), previous, untilMs > ownMs ? ownMs : null);
+        }
+
         /** Only the previous holder is known by name. The promises to those before it must run out. */
         Resumption afterStopOf(String name) {
             return previous != null && previous.name.equals(name)
-                    ? new Resumption(holder, previous.othersUntilMs, null)
+                    ? new Resumption(holder, previous.othersUntilMs, null, null)
                     : this;
         }
     }
 
-    /** {@code othersUntilMs} is the lease time past which no promise reaches that was superseded before this holder's. */
+    /** {@code othersUntilMs} is the lease time past which no promise to a still earlier holder of the lease reaches. */
     public record PreviousHolder(String name, long othersUntilMs) {}
 
     /**
@@ -177,6 +203,9 @@ public record Snapshot(
     public static Snapshot founding(ClusterConfig config, int cell) {
         Estate estate = new Estate(config);
         Fences fences = Fences.none(estate.cellCount());
+        for (int fenced : estate.fencedByRestores()) {
+            fences = fences.adding(fenced, 0);
+        }
         Custody custody = Custody.founding(estate, cell);
         long[] capacities = IntStream.range(0, estate.resourceCount())
                 .mapToLong(index ->

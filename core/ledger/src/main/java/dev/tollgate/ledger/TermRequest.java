@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMs the borrower's lease time
  * @param dateMs the borrower's. In later periods it spends only its standing share of a budget. Null below level 2.
  * @param passedOn closed resources that the owner has inherited. The borrower's use of them ends with this term too, but for the pins.
+ * @param impliesShares whether it also pins for ever, without listing them, the standing shares of all the owner's resources
  */
 public record TermRequest(
         long leader,
@@ -26,7 +27,8 @@ public record TermRequest(
         long clockMs,
         List<Pin> pins,
         @Nullable Long dateMs,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean impliesShares) {
     /** The end of a quota's standing share. */
     public static final long FOR_EVER = Long.MAX_VALUE;
 
@@ -43,6 +45,22 @@ public record TermRequest(
     public TermRequest(
             long leader, long stamp, long lapses, long version, long clockMs, List<Pin> pins, @Nullable Long dateMs) {
         this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of());
+    }
+
+    public TermRequest(
+            long leader,
+            long stamp,
+            long lapses,
+            long version,
+            long clockMs,
+            List<Pin> pins,
+            @Nullable Long dateMs,
+            List<Integer> passedOn) {
+        this(leader, stamp, lapses, version, clockMs, pins, dateMs, passedOn, false);
+    }
+
+    TermRequest withPins(List<Pin> others) {
+        return new TermRequest(leader, stamp, lapses, version, clockMs, others, dateMs, passedOn, impliesShares);
     }
 
     /** Enough to name it, to count its term, and to tell what ends with that. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
-import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +55,10 @@ class SupersededPromisesTest {
         the first holder cannot speak for the second  | a | 30 resume:q:c resume:q:b cancel:q:a        | q | 100.25
         both earlier holders have stopped             | a | resume:q:c cancel:q:a resume:q:b cancel:q:c | q | 0
         a replaced query may still be running         | a | 30 less:r:a resume:r:b cancel:r:a          | r | 70.25
+        the replaced query is given up last           | a | less:r:a resume:r:b cancel:r:a cancel:q:a  | r | 0
+        giving it up does not end the replacement     | a | 30 less:r:a resume:r:b cancel:q:a          | r | 100.25
+        a third party cannot give it up               | a | 30 less:r:a resume:r:b cancel:r:a cancel:q:c | r | 70.25
+        another replaced query may still be running   | a | 30 less:r:a 30 less:s:a resume:s:b cancel:s:a cancel:r:a | s | 40.25
         a replaced query has been given up            | a | less:r:a cancel:q:a resume:r:b cancel:r:a  | r | 0
         """)
     void aResumeWaitsUntilEachEarlierHolderSaysSoOrItsTimeRunsOut(
@@ -66,7 +69,6 @@ class SupersededPromisesTest {
     }
 
     @Test
-    @KnownBug("NEW512")
     void aResumeStopsWaitingOnceTheEarlierHolderHasEndedBothOfItsQueries() {
         TwoCells cells = after(FeatureLevel.THREE, "a", "less:r:a resume:r:b complete:q:a cancel:r:a");
         Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("r"));
@@ -80,7 +82,8 @@ class SupersededPromisesTest {
         assertThat(stored.replaced()).singleElement().matches(old -> old.holderNames() == null);
         assertThat(stored.leases())
                 .singleElement()
-                .matches(held -> held.resumption().previous() == null);
+                .matches(held -> held.resumption().previous() == null
+                        && held.resumption().ownAloneAtMs() == null);
     }
 
     private static TwoCells after(int featureLevel, String submitter, String steps) {

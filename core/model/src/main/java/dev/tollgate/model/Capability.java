@@ -4,6 +4,14 @@ package dev.tollgate.model;
  * A behaviour that begins at some {@link FeatureLevel}. Replicas of two releases apply one log, and old logs are applied
  * again at a start, so the ledger keeps the rule that each capability replaced. A leader needs only those above {@link
  * FeatureLevel#OLDEST}, since it decides nothing below that.
+ *
+ * <p>Give each new record, message or behaviour one, and use it only where {@code estate.has(...)} is true. A new record
+ * or message also needs a {@code JsonTypeName}. Older nodes skip a field that they do not know, so a new optional field
+ * needs no capability only if it may be lost without harm. Refuse a user's new field below its level, with {@code
+ * requireFor}. Packed records store their fields by position, so add a field only at the end.
+ *
+ * <p>testing/upgrade/check upgrades a cluster of the last release under load, and {@code StoredClustersIT} opens the
+ * folders that each release wrote.
  */
 public enum Capability {
     /** A loan has a term, and lapses when its borrower is lost. */
@@ -33,11 +41,46 @@ public enum Capability {
     /** A promise that a replacement or a resume supersedes ends only when its holder says so, or its time runs out. */
     SUPERSEDED_PROMISES(FeatureLevel.THREE),
 
+    /** Nodes send each other the most common requests, answers and echoes in a packed form. */
+    PACKED_MESSAGES(FeatureLevel.THREE),
+
+    /** Gossip lists only the resources whose figures have changed, and a request for a term implies its standing shares. */
+    SPARSE_GOSSIP(FeatureLevel.THREE),
+
+    /** An owner names its ailing sites and links in gossip, so other leaders seldom probe what they do not use. */
+    SPARSE_PROBES(FeatureLevel.THREE),
+
+    /** A topology may list over 1,000 tenants. */
+    MANY_TENANTS(FeatureLevel.THREE),
+
     /** A budget's day ends by a logged proof of the date, and bills that are made in doubt carry over. */
     PROVEN_DAYS(FeatureLevel.THREE),
 
+    /** The log's entries are packed, and the history keeps those bytes in segments. */
+    PACKED_HISTORY(FeatureLevel.THREE),
+    /** Sealed segments move to an archive, and replicas keep only a hash of each ID in them. */
+    ARCHIVE(FeatureLevel.THREE),
+
     /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
     DEADLINES(FeatureLevel.THREE),
+    /** Queries may be preemptible, and then hold only spare capacity. */
+    PREEMPTION(FeatureLevel.THREE),
+
+    /** A tenant has a parent, whose limits and guarantees it shares, and a weight among its siblings. */
+    NESTED_TENANTS(FeatureLevel.THREE),
+
+    /** A tenant has limits on how many of its queries run at once, and on how long each runs. */
+    RUN_LIMITS(FeatureLevel.THREE),
+
+    /** Cells state their best waiters and their queries' expected ends, and keep free what a resource's owner holds. */
+    STATED_ENDS(FeatureLevel.THREE),
+    /** Usage is summed by the values of labels. */
+    LABEL_USAGE(FeatureLevel.THREE),
+
+    /** A cell may remove a voter, and add a standby in its place. */
+    STANDBYS(FeatureLevel.THREE),
+    /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
+    RESTORED_CELLS(FeatureLevel.THREE),
 
     /**
      * The cluster has an ID, and a message that names no recipient is dropped. A cell that such a message once stopped logs

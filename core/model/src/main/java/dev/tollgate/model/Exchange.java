@@ -108,6 +108,8 @@ public record Exchange(
         @JsonProperty("complete")
         COMPLETE,
         @JsonProperty("cancel")
-        CANCEL
+        CANCEL,
+        @JsonProperty("speed")
+        SPEED
     }
 }

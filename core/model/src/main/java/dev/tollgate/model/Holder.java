@@ -10,15 +10,7 @@ import java.util.Map;
 public final class Holder {
     public static final String LABEL = "tollgate.holder";
 
-    /** Ends the name of a holder that keeps its work to the speed that it is told. */
-    public static final String FOLLOWS_SPEEDS = "+speed";
-
     private Holder() {}
-
-    /** Whether it names a holder that would run at full speed on any floor, as those of earlier releases do. */
-    public static boolean cannotSlow(Query query) {
-        return !query.labels().getOrDefault(LABEL, FOLLOWS_SPEEDS).endsWith(FOLLOWS_SPEEDS);
-    }
 
     public static boolean isNamed(Query query) {
         return query.labels().containsKey(LABEL);

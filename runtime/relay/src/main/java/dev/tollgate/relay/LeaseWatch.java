@@ -4,6 +4,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.spare.Rank;
@@ -120,6 +121,8 @@ final class LeaseWatch {
             permit = permits.issue(
                     query, held.admission.placement(), Rank.of(query, held.admission, topologies.estate()));
         }
+        TenantTree tenants = topologies.estate().tenants();
+        permit.weights = tenants.hasWeights() ? tenants.weightsOf(query.tenant()) : null;
         heldUntilMs = sentMs + (long) (1000 * held.remainingS);
         awaitsAnswer = false;
         refused = false;

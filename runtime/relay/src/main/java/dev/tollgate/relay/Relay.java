@@ -78,8 +78,13 @@ public final class Relay implements AutoCloseable {
         stopSteps.push(loops::close);
         Vertx vertx = loops.vertx();
 
-        ExposedFiles files =
-                new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
+        ExposedBuckets buckets = new ExposedBuckets(vertx, settings.folders(), heapBytes / 32);
+        stopSteps.push(buckets::close);
+        ExposedFiles files = new ExposedFiles(
+                settings.folders(),
+                buckets,
+                vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
+                new Digests(vertx, heapBytes / 16));
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         LinkRates rates = new LinkRates();
         SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());

@@ -72,7 +72,10 @@ final class Topologies {
             for (String name : view.resources()) {
                 Resource resource = estate.resource(estate.resourceIndex(name));
                 if (resource.kind() == Resource.Kind.LINK) {
-                    rates.learn(name, new LinkRates.Rate(version, bytesPerS(resource.capacity(), scale)));
+                    rates.learn(
+                            name,
+                            new LinkRates.Rate(
+                                    version, bytesPerS(resource.capacity(), scale), resource.rttMs() / 1000));
                 }
             }
         }

@@ -52,8 +52,10 @@ import org.jspecify.annotations.Nullable;
 /** Real relays at a, b and c, with TLS, and a scripted cluster that takes one token. */
 final class ThreeRelays implements AutoCloseable {
     static final String TOKEN = "Bearer holder";
+    static final String CLUSTER_ID = "00000000000000a1";
     private static final List<String> SITES = List.of("a", "b", "c");
-    private static final ClusterConfig FOUNDING = ClusterConfig.found(topology(10, 10, 10));
+    private static final ClusterConfig FOUNDING =
+            ClusterConfig.found(topology(10, 10, 10)).withClusterId(CLUSTER_ID);
 
     static final long FAST_KBPS = 10_000_000;
 
@@ -136,7 +138,9 @@ final class ThreeRelays implements AutoCloseable {
                             FOUNDING,
                             peers,
                             security,
-                            relay));
+                            relay,
+                            null,
+                            null));
             relays.put(site, Relay.start(file, heapBytes));
         }
     }
@@ -245,7 +249,7 @@ final class ThreeRelays implements AutoCloseable {
                 id, new QueryRecord(new Decision.Admission(id, placement, 0, 1), new Lease(Lease.State.HELD, leaseS)));
     }
 
-    /** With a floor of 0, which a live cluster does not give yet. */
+    /** With a floor of 0. */
     void admitOnSpare(String id, double gb, double rank, String route) {
         admitWithFloor(id, gb, 0, 0, rank, route);
     }

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
 class DamageTest {
@@ -25,13 +27,15 @@ class DamageTest {
     @TempDir
     Path root;
 
-    @Test
-    void aCheckpointWhoseListOfTablesIsCutShortIsNotOpened() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+    @ParameterizedTest
+    @CsvSource({"2, MANIFEST-", "3, history.smile"})
+    void aCheckpointWhoseListOfTablesOrSegmentsIsCutShortIsNotOpened(int level, String listName) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.awaitAgreement();
             cell.stop(0);
-            Path list = file(latest(cell, 0), "MANIFEST-");
+            Path list = file(latest(cell, 0), listName);
             try (RandomAccessFile bytes = new RandomAccessFile(list.toFile(), "rw")) {
                 bytes.setLength(CUT_BYTES);
             }
@@ -80,24 +84,28 @@ class DamageTest {
         }
     }
 
-    @Test
-    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+    @ParameterizedTest
+    @CsvSource({"2, OPTIONS-", "3, open-segment"})
+    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired(int level, String name) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
             cell.awaitAgreement();
             int follower = (cell.leader() + 1) % 3;
 
-            damageUntilFound(cell, follower);
+            damageUntilFound(cell, follower, name);
             TestCell.awaitTrue(() -> !cell.get(follower).isDamaged());
 
             latest(cell, follower).verify();
         }
     }
 
-    @Test
-    void aLeaderWhoseDamageLastsMakesWay() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+    @ParameterizedTest
+    @CsvSource({"2, OPTIONS-", "3, open-segment"})
+    void aLeaderWhoseDamageLastsMakesWay(int level, String name) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
             cell.awaitAgreement();
@@ -108,7 +116,7 @@ class DamageTest {
             cell.proxy(leader, (leader + 1) % 3).ban(group);
             cell.proxy(leader, (leader + 2) % 3).ban(group);
 
-            damageUntilFound(cell, leader);
+            damageUntilFound(cell, leader, name);
 
             TestCell.awaitTrue(() -> !("r" + leader).equals(cell.get(leader).leader()));
             cell.assertKeeps(cell.admitted());
@@ -116,11 +124,11 @@ class DamageTest {
     }
 
     /** A checkpoint that was under way may take the place of the damaged one. */
-    private static void damageUntilFound(TestCell cell, int replica) {
+    private static void damageUntilFound(TestCell cell, int replica, String name) {
         TestCell.awaitTrue(() -> {
             Checkpoint latest = latest(cell, replica);
             if (!cell.get(replica).isDamaged() && isSound(latest)) {
-                flipBit(file(latest, "OPTIONS-"), 100);
+                flipBit(file(latest, name), 100);
             }
             return cell.get(replica).isDamaged();
         });

@@ -114,11 +114,14 @@ public final class Worker implements AutoCloseable {
             millicores = call.millicores();
         }
         if (note instanceof Note.RollCall || note instanceof Note.Hello) {
+            workshop.heardFrom(from);
             from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
         } else if (note instanceof Note.Start start) {
             workshop.start(start.job(), start.deadlineMs(), from, forwarder);
         } else if (note instanceof Note.Extend extend) {
             workshop.extend(extend.job(), extend.deadlineMs());
+        } else if (note instanceof Note.Pace pace) {
+            workshop.pace(pace.job(), pace.speed());
         } else if (note instanceof Note.Stop stop) {
             workshop.stop(stop.job());
         }

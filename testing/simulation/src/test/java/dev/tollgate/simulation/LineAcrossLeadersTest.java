@@ -14,7 +14,6 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,8 +52,7 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-    @KnownBug("NEW113")
-    void alsoIfItsOwnCellRunsALongQueryThere() {
+    void roomIsHeldForABorrowerThatRunsALongQueryThere() {
         List<TraceLine> trace = amongSmallOnes(line(8.1, 3, "large@b", "large", 80, 1000, 40), "a");
         trace.add(0, line(0, 3600, "long@b", "x", 1, 1e6, 5));
 
@@ -62,21 +60,19 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-    @KnownBug("NEW113")
-    void andForTheOwnersQueryAmongAnotherCellsSmallOnes() {
+    void roomIsHeldForTheOwnersQueryAmongAnotherCellsSmallOnes() {
         assertThat(admitted(amongSmallOnes(line(8.1, 3, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
                 .contains("large@a");
     }
 
     @Test
-    @KnownBug("NEW114")
-    void evenIfItRunsForLongerThanItMayWait() {
+    void roomIsHeldForALongQueryAmongAnotherCellsShortOnes() {
         assertThat(admitted(amongSmallOnes(line(8.1, 600, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
                 .contains("large@a");
     }
 
     @Test
-    void butNotIfItCouldNotStartInTime() {
+    void noRoomIsHeldForAQueryThatCouldNotStartInTime() {
         List<TraceLine> trace = List.of(
                 line(0, 900, "long@a", "x", 50, 1e6, 0),
                 line(1, 3, "large@b", "large", 80, 1000, 40),

@@ -15,11 +15,18 @@ final class Trial {
     final SparkCluster spark;
 
     Trial(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
-        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB);
+        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB, Estate.NO_SPARE);
     }
 
     /** {@code usdPerGb} has a link for each two sites that it names. */
-    Trial(Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
+    Trial(
+            Processes processes,
+            Checks checks,
+            double gbps,
+            int rttMs,
+            Map<String, Double> usdPerGb,
+            Map<String, ?> relayOptions)
+            throws IOException {
         this.processes = processes;
         this.checks = checks;
         System.out.println(
@@ -29,7 +36,7 @@ final class Trial {
         CompletableFuture<Void> written = CompletableFuture.runAsync(() -> lake.generate(reference));
         spark = new SparkCluster(processes);
         written.join();
-        estate = new Estate(processes, lake, gbps, rttMs, usdPerGb);
+        estate = new Estate(processes, lake.folders(), gbps, rttMs, usdPerGb, relayOptions);
     }
 
     /** A driver with the extension, which starts on less processor time and runs more slowly. */

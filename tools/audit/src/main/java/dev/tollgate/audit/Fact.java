@@ -65,13 +65,15 @@ sealed interface Fact {
     /**
      * What an admission gave its holder.
      *
+     * @param levels the names of its tenant's entry and of that one's ancestors
      * @param pooledSites those of its sites that had guarantees
      * @param used its sites and links, listed only if there are outages to check them against
      */
     record Grant(
-            String tenant,
+            List<String> levels,
             @Nullable String replaces,
             double leaseS,
+            @Nullable Double maxRunS,
             Map<String, Long> holds,
             List<String> pooledSites,
             List<String> used) {}

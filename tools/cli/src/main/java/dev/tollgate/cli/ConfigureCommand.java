@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +36,9 @@ final class ConfigureCommand implements Callable<Integer> {
     @Mixin
     private final ClusterShape shape = new ClusterShape();
 
+    @Mixin
+    private final ArchiveOptions archive = new ArchiveOptions();
+
     @Option(names = "--port", paramLabel = "P", description = "The first port on each host. Default: 7400.")
     private @Nullable Integer port;
 
@@ -54,12 +58,14 @@ final class ConfigureCommand implements Callable<Integer> {
                 new Kit.Order(
                         Documents.read(topology, Topology.class),
                         Documents.read(hosts, Hosts.class),
-                        new Founding(shape.cells, shape.replicas, shape.replicaSites()),
+                        new Founding(shape.cells, shape.replicas, shape.replicaSites(), shape.resilience()),
                         shape.workers,
                         port,
                         dataDir,
                         shape.exposure()),
                 join == null ? null : Documents.read(join, TopologyView.class),
+                // The operator's own keys must not be copied to every host unasked.
+                archive.choice(Map.of()),
                 this::print);
         return 0;
     }

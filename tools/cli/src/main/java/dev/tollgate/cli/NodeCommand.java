@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.deploy.ListedRoles;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.relay.Relay;
@@ -52,6 +53,7 @@ final class NodeCommand implements Callable<Integer> {
         try (Node node = Node.start(
                 config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
             Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            ListedRoles.follow(node::replicas);
             node.stopped().join();
         }
         return 0;

@@ -88,11 +88,21 @@ final class WhatIfCommand implements Callable<Integer> {
     @Nullable
     Double maxWaitS;
 
+    @Option(names = "--deadline", paramLabel = "N", description = "Gives every query N times its planned time to end.")
+    @Nullable
+    Double deadline;
+
     @Option(names = "--max-cores", paramLabel = "TENANT=N", description = "Sets a tenant's quota of cores.")
     Map<String, Double> maxCores = new LinkedHashMap<>();
 
     @Option(names = "--max-gbps", paramLabel = "TENANT=N", description = "Sets a tenant's quota of bandwidth.")
     Map<String, Double> maxGbps = new LinkedHashMap<>();
+
+    @Option(names = "--max-running", paramLabel = "TENANT=N", description = "Sets how many queries a tenant may hold.")
+    Map<String, Double> maxRunning = new LinkedHashMap<>();
+
+    @Option(names = "--weight", paramLabel = "TENANT=N", description = "Sets a tenant's weight among its siblings.")
+    Map<String, Double> weights = new LinkedHashMap<>();
 
     @Option(names = "--edited", paramLabel = "FILE", description = "An edited topology, for any other change.")
     @Nullable
@@ -122,7 +132,7 @@ final class WhatIfCommand implements Callable<Integer> {
         ReportScenario before = ReportScenario.of(
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
-        if (Stream.of(edited, editedCatalog, maxWaitS).allMatch(Objects::isNull)
+        if (Stream.of(edited, editedCatalog, maxWaitS, deadline).allMatch(Objects::isNull)
                 && Stream.of(servers, gbps, maxCores, maxGbps).allMatch(Map::isEmpty)
                 && copies.isEmpty()) {
             throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
@@ -163,6 +173,7 @@ final class WhatIfCommand implements Callable<Integer> {
         ReportScenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
         after = editedCatalog == null ? after : withCatalog(after, editedCatalog);
         after = maxWaitS == null ? after : after.withMaxWaitS(Require.between("--max-wait-s", maxWaitS, 0, 86_400));
+        after = deadline == null ? after : after.withDeadline(Require.between("--deadline", deadline, 1, 1000));
         for (var site : servers.entrySet()) {
             after = after.withServers(site.getKey(), site.getValue());
         }
@@ -170,13 +181,10 @@ final class WhatIfCommand implements Callable<Integer> {
             Matcher ends = match("--gbps", link.getKey(), LINK, "fra,ams=80");
             after = after.withGbps(ends.group(1), ends.group(2), link.getValue());
         }
-        for (var tenant : maxCores.entrySet()) {
-            after = after.withLimit(
-                    known("--max-cores", tenant.getKey(), after, lines), "max_cores", tenant.getValue());
-        }
-        for (var tenant : maxGbps.entrySet()) {
-            after = after.withLimit(known("--max-gbps", tenant.getKey(), after, lines), "max_gbps", tenant.getValue());
-        }
+        after = withLimits(after, "max_cores", maxCores, lines);
+        after = withLimits(after, "max_gbps", maxGbps, lines);
+        after = withLimits(after, "max_running", maxRunning, lines);
+        after = withLimits(after, "weight", weights, lines);
         for (String text : copies) {
             Matcher copy = match("--copy", text, COPY, "hive.sales.orders=lon:7");
             Catalog tables = after.catalog();
@@ -188,6 +196,16 @@ final class WhatIfCommand implements Callable<Integer> {
                     Copying.withCopy(tables, Estate.of(after.topology()), copy.group(1), copy.group(2), days));
             Progress.say("The copy %s can serve %,d reads. One that gives no days needs all the table's days."
                     .formatted(Terminal.safe(text), Copying.readsServed(lines, tables, copy.group(1), days)));
+        }
+        return after;
+    }
+
+    private static ReportScenario withLimits(
+            ReportScenario before, String field, Map<String, Double> byTenant, List<TraceLine> lines) {
+        ReportScenario after = before;
+        for (var tenant : byTenant.entrySet()) {
+            after = after.withLimit(
+                    known("--" + field.replace('_', '-'), tenant.getKey(), after, lines), field, tenant.getValue());
         }
         return after;
     }
@@ -230,6 +248,12 @@ final class WhatIfCommand implements Callable<Integer> {
 
     private static List<String> describe(Result result) {
         TextTable table = new TextTable("", AS_IT_IS + ">", "edited>", "change>");
+        if (result.asItIs().summary().timeliness() != null
+                || result.edited().summary().timeliness() != null) {
+            row(table, result, "missed, % of queries", side -> side.summary().missedQueriesPercent());
+            row(table, result, "missed, % of value", side -> side.summary().missedPercent());
+            row(table, result, "work on time, %", side -> side.summary().workOnTimePercent());
+        }
         row(table, result, "refused, % of queries", side -> side.summary().refusedQueriesPercent());
         row(table, result, "refused, % of value", side -> side.summary().refusedPercent());
         Stream.of(result.asItIs(), result.edited())

@@ -1,9 +1,12 @@
 package dev.tollgate.admission.loans;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Peer;
+import dev.tollgate.admission.state.Receipts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
@@ -11,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All of one cell's loans: one from each other cell, and one to each. */
@@ -25,13 +30,13 @@ public final class CellLoans {
     private final Cosigners cosigners;
     private final BitSet unsettled = new BitSet();
     private final BitSet unsettledPooledSites = new BitSet();
-    private Runnable onCoverChange = () -> {};
+    private final List<Runnable> listeners = new ArrayList<>();
 
     public CellLoans(LeaderContext context) {
         this.context = context;
         states = context.states();
         lender = new Lender(context, lent);
-        kept = new KeptLoans(context, this::from, () -> onCoverChange.run());
+        kept = new KeptLoans(context, this::from, this::coverChanged);
         cosigners = new Cosigners(context, this::from);
         takeUpEstate();
     }
@@ -42,7 +47,11 @@ public final class CellLoans {
 
     /** Called when a term has been granted, or leases may have ended with one. */
     public void listen(Runnable listener) {
-        onCoverChange = listener;
+        listeners.add(listener);
+    }
+
+    private void coverChanged() {
+        listeners.forEach(Runnable::run);
     }
 
     private void takeUpEstate() {
@@ -50,7 +59,7 @@ public final class CellLoans {
         List<Peer> peers = context.peers().all();
         for (Peer peer : peers.subList(lent.size(), peers.size())) {
             lent.add(new LentLoan(context, peer, lender::recount));
-            borrowed.add(new BorrowedLoan(context, peer, () -> onCoverChange.run()));
+            borrowed.add(new BorrowedLoan(context, peer, this::coverChanged));
         }
         lent.forEach(Loan::takeUpEstate);
         borrowed.forEach(Loan::takeUpEstate);
@@ -74,24 +83,33 @@ public final class CellLoans {
                 .toList();
     }
 
-    /** The peer's gossip has just replaced {@code earlier}. */
+    /** The gossip, as it came, has just replaced {@code earlier} as the peer's latest. */
     public void hear(Message.Gossip gossip, Message.@Nullable Gossip earlier) {
-        to(gossip.cell()).hear(gossip.asBorrower(), earlier == null ? null : earlier.asBorrower());
-        Message.Offer comparable = earlier != null
-                        && earlier.charterVersion() == gossip.charterVersion()
-                        && Arrays.equals(
-                                earlier.asOwner().draining(), gossip.asOwner().draining())
-                ? earlier.asOwner()
-                : null;
-        from(gossip.cell()).hear(gossip.asOwner(), comparable);
+        Message.Gossip whole = requireNonNull(context.peers().get(gossip.cell()).latest());
+        to(gossip.cell()).hear(whole.asBorrower(), gossip.asBorrower().lines());
+        BorrowedLoan loan = from(gossip.cell());
+        int[] drained = earlier == null ? null : earlier.asOwner().draining();
+        if (!Arrays.equals(drained, gossip.asOwner().draining())) {
+            Stream.of(drained, gossip.asOwner().draining())
+                    .filter(Objects::nonNull)
+                    .forEach(loan::hearAgain);
+        }
+        loan.hear(whole.asOwner(), gossip.asOwner().lines());
     }
 
-    public Message.Offer offerTo(int borrower) {
-        return lender.offerTo(to(borrower));
+    public Message.Offer offerTo(int borrower, Receipts.Span span) {
+        return lender.offerTo(to(borrower), span);
     }
 
-    public Message.Demand demandOn(int owner) {
-        return from(owner).demand();
+    public Message.Demand demandOn(int owner, Receipts.Span span) {
+        return from(owner).demand(span);
+    }
+
+    /** The gossip with every line of its loans worked out afresh. It has no effect. */
+    public Message.Gossip afresh(Message.Gossip gossip, int cell) {
+        Receipts.Span all = new Receipts.Span(gossip.stamp(), null, gossip.stamp());
+        return gossip.withWholeLoans(
+                lender.offerAfresh(to(cell), all), from(cell).demand(from(cell).untold(), all, null));
     }
 
     /** Returns whether lease time must run, for something that is out to come back. */
@@ -114,6 +132,7 @@ public final class CellLoans {
             lender.withholdOverdraft(resource);
         } else {
             from(resource.resource().owner()).recount(resource);
+            from(resource.resource().owner()).told.mayHaveChanged(resource.line);
         }
         ResourceState site = resource.rule.isPool() ? states.siteOf(resource) : resource;
         if (!states.poolsOf(site).isEmpty()) {

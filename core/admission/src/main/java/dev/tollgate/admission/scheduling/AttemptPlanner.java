@@ -8,6 +8,7 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Placement;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.List;
@@ -29,29 +30,55 @@ final class AttemptPlanner {
         spare = new SparePlanner(context);
     }
 
-    /** A query without a deadline has a floor of 1. */
+    /** A query that has no deadline, or cannot slow, has a floor of 1. */
     Plan atFloor(Attempt attempt, Room room) {
-        if (attempt.urgency != null && attempt.urgency.isTooLateForAFloor(time.now())) {
+        if (attempt.canHaveNoFloor(time.now())) {
             return Plan.refusing(Refusals.noSpare(attempt.query, List.of()));
         }
         double floor = attempt.floorAt(time.now());
         return planBy(attempt, room, unused -> (query, value, usable) -> pricing.plan(query, floor, value, usable));
     }
 
-    /** A query with a deadline falls back on spare capacity if it was refused its floor. */
+    /** A query with a deadline falls back on spare capacity if it was refused its floor. A preemptible one has nothing else. */
     Plan withSpare(Plan atFloor, Attempt attempt) {
+        if (attempt.preemptible) {
+            return spare.withTerms(onSpare(attempt), attempt);
+        }
+        Plan reserving = aroundRigidWork(atFloor, attempt);
         Urgency urgency = attempt.urgency;
-        return urgency == null ? atFloor : spare.withDeadline(orOnSpare(atFloor, attempt, urgency), attempt, urgency);
+        return urgency == null ? reserving : spare.withTerms(orOnSpare(reserving, attempt, urgency), attempt);
+    }
+
+    /** Prices ignore preemptible work, so that it never keeps a reservation out. But none is stopped if the same bill can avoid that. */
+    private Plan aroundRigidWork(Plan plan, Attempt attempt) {
+        if (!(plan.verdict() instanceof Verdict.Place place)
+                || attempt.replaces
+                || !BesideRigidWork.isDisplacedBy(plan.claims(), states)) {
+            return plan;
+        }
+        Placement first = place.admission().placement();
+        Plan around = planBy(
+                attempt,
+                states,
+                room -> (query, value, usable) -> pricing.plan(
+                        SparePlanner.withBillOf(query, first, 0),
+                        first.floor(),
+                        value,
+                        new BesideRigidWork(room, usable)));
+        return around.verdict() instanceof Verdict.Place ? around : plan;
+    }
+
+    private Plan onSpare(Attempt attempt) {
+        return planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, room, usable));
     }
 
     /** While it can have neither, the query waits for what stood in the way of its floor, as long as one may come. */
     private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
-        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
+        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse) || !attempt.query.mayBeSlowed()) {
             return atFloor;
         }
         countAsRefused(attempt, refuse.rejection());
-        Plan onSpare =
-                planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, urgency, room));
+        Plan onSpare = onSpare(attempt);
         boolean floorMayCome = refuse.rejection().retryable() && !urgency.isTooLateForAFloor(time.now());
         return onSpare.verdict() instanceof Verdict.Refuse && floorMayCome ? atFloor : onSpare;
     }
@@ -63,9 +90,9 @@ final class AttemptPlanner {
                 freed -> new TenantPlanner(freed).plan(attempt.query, attempt.value, planner.apply(freed)));
     }
 
-    /** The prices hear once of each query that is refused, or is refused a floor. */
+    /** The prices hear once of each query that is refused, or is refused a floor. Preemptible work buys none. */
     void countAsRefused(Attempt attempt, Decision.Rejection refusal) {
-        if (!attempt.isQuote && !attempt.countedAsRefused) {
+        if (!attempt.isQuote && !attempt.preemptible && !attempt.countedAsRefused) {
             attempt.countedAsRefused = true;
             pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
         }

@@ -3,9 +3,11 @@ package dev.tollgate.admission.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +19,9 @@ import java.util.stream.Collectors;
 /**
  * The queries that are due to be planned. Each tenant has its own queue, and the one that has had least planning time
  * goes next: start-time fair queueing. So a tenant that floods the cell delays, and is refused for, only its own queue.
+ *
+ * <p>A batch is answered only once all of it is decided, and its admitted queries hold their room idle until then. So
+ * while the backlog is short, deep queues pool their turns, and spend them on whichever query came first.
  */
 public final class Intake {
     /** Planning yields after this long, so that renewals, echoes and commits do not wait behind a backlog. */
@@ -28,6 +33,15 @@ public final class Intake {
     /** Past this delay a tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
+    /** A longer queue than this is deep. Shallow ones keep their own turns. */
+    private static final int SHALLOW = 8;
+
+    // Turns are pooled while the oldest query has waited between these. Crowds that come together are still mixed.
+    private static final long POOLED_FROM = 2 * TURN;
+    private static final long POOLED_UNTIL = MAX_DELAY / 3;
+
+    private static final Comparator<Lane> OLDEST = Comparator.comparingLong(lane -> lane.oldestAt);
+
     private static final class Lane implements Comparable<Lane> {
         /** Those that were planned before, which go first. */
         final Deque<Attempt> again = new ArrayDeque<>(2);
@@ -37,6 +51,10 @@ public final class Intake {
         /** The planning time that it has had, counted on from that of the lane that was being served when it came. */
         long served;
 
+        boolean pooled;
+        /** While it is pooled, when its first query came. */
+        long oldestAt;
+
         Lane(long order, long served) {
             this.order = order;
             this.served = served;
@@ -44,6 +62,10 @@ public final class Intake {
 
         boolean isEmpty() {
             return again.isEmpty() && arrivals.isEmpty();
+        }
+
+        boolean isDeep() {
+            return again.isEmpty() && arrivals.size() > SHALLOW;
         }
 
         @Override
@@ -82,10 +104,13 @@ public final class Intake {
                 next.add(lane);
             }
         }
+        PriorityQueue<Lane> pooled = pooledLanes();
         virtualTime = next.isEmpty() ? virtualTime : next.element().served;
         for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
             Lane lane = next.remove();
-            Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
+            Attempt attempt = lane.pooled
+                    ? takeOldest(pooled)
+                    : lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
             size--;
             due.add(attempt);
             lane.served += estimate(attempt);
@@ -95,6 +120,33 @@ public final class Intake {
             }
         }
         return due;
+    }
+
+    private PriorityQueue<Lane> pooledLanes() {
+        long delay = longestDelay();
+        PriorityQueue<Lane> pooled = new PriorityQueue<>(OLDEST);
+        for (Lane lane : lanes.values()) {
+            lane.pooled = delay > POOLED_FROM && delay < POOLED_UNTIL && lane.isDeep();
+            if (lane.pooled) {
+                pool(lane, pooled);
+            }
+        }
+        return pooled;
+    }
+
+    private static void pool(Lane lane, PriorityQueue<Lane> pooled) {
+        lane.oldestAt = lane.arrivals.element().arrivedAt;
+        pooled.add(lane);
+    }
+
+    private static Attempt takeOldest(PriorityQueue<Lane> pooled) {
+        Lane oldest = pooled.remove();
+        Attempt attempt = oldest.arrivals.remove();
+        oldest.pooled = oldest.isDeep();
+        if (oldest.pooled) {
+            pool(oldest, pooled);
+        }
+        return attempt;
     }
 
     void planned(Attempt attempt, long took) {
@@ -114,9 +166,12 @@ public final class Intake {
         }
     }
 
+    /** A delay alone blames nobody: a paused leader, or a log that another tenant has filled, delays every queue alike. */
     boolean isOverloaded(String tenant) {
         Lane lane = lanes.get(tenant);
-        return lane != null && delay(lane) > MAX_DELAY;
+        return lane != null
+                && delay(lane) > MAX_DELAY
+                && !FairShare.areFewQueries(lane.arrivals.size(), size, lanes.size());
     }
 
     Set<String> overloadedTenants() {
@@ -151,6 +206,6 @@ public final class Intake {
     }
 
     private static long estimate(Attempt attempt) {
-        return TIME_PER_INPUT * attempt.query.inputs().size();
+        return TIME_PER_INPUT * attempt.inputs;
     }
 }

@@ -1,10 +1,9 @@
 package dev.tollgate.admission.state;
 
-import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
+import java.util.BitSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. Each group
@@ -22,6 +21,9 @@ public final class ResourceState implements Cloneable {
     private Consumer<ResourceState> onChange;
     boolean changed;
 
+    /** The resources that have changed in any way since a {@link FrozenRoom} was last made. */
+    private final BitSet unfrozen;
+
     // From the ledger.
     private Resource resource;
     private long nominal;
@@ -34,11 +36,6 @@ public final class ResourceState implements Cloneable {
     private long lacking;
     private long held;
     private long lastBookedAt = Timeline.LONG_AGO;
-
-    // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
-    private Message.@Nullable Awaited awaited;
-    private int awaitedBy;
-    private boolean ownerHolds;
 
     // From the probes.
     private long healthy = Long.MAX_VALUE;
@@ -58,7 +55,9 @@ public final class ResourceState implements Cloneable {
     private long ownRoom;
     private boolean nothingElse;
 
-    ResourceState(int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange) {
+    ResourceState(
+            int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange, BitSet unfrozen) {
+        this.unfrozen = unfrozen;
         this.index = index;
         this.line = line;
         this.resource = resource;
@@ -97,27 +96,9 @@ public final class ResourceState implements Cloneable {
         return lacking;
     }
 
-    /** For a query that has waited long. */
+    /** Kept free for a waiting query of any cell. Only plans heed it. */
     public long held() {
         return held;
-    }
-
-    public Message.@Nullable Awaited awaited() {
-        return awaited;
-    }
-
-    public int awaitedBy() {
-        return awaitedBy;
-    }
-
-    /** Whether the owner has agreed to hold what is awaited. */
-    public boolean ownerHolds() {
-        return ownerHolds;
-    }
-
-    /** If it is owned, the held room that the borrower cannot have. */
-    public long heldAgainst(int borrower) {
-        return ownerHolds && awaitedBy == borrower ? 0 : held;
     }
 
     public long lastBookedAt() {
@@ -176,11 +157,11 @@ public final class ResourceState implements Cloneable {
 
     /** What this cell has reserved or planned. */
     public long need() {
-        return reserved + earmarked + lacking + held;
+        return reserved + earmarked + lacking;
     }
 
     public long used() {
-        return nothingElse ? 0 : Math.max(0, need() + usedByOthers);
+        return nothingElse ? 0 : Math.max(0, need() + held + usedByOthers);
     }
 
     /** What the cell may reserve without asking anyone. */
@@ -208,7 +189,12 @@ public final class ResourceState implements Cloneable {
     public long free() {
         return nothingElse && rule == LoanRule.SITE_OR_LINK
                 ? ownRoom
-                : Math.max(ownRoom, Math.min(capacity(), attainable() - need()));
+                : Math.max(ownRoom, Math.min(capacity(), attainable() - need() - held));
+    }
+
+    /** What would be free if nothing were held. */
+    public long unreserved() {
+        return Math.max(0, attainable() - need());
     }
 
     /** Whether capacity or health has fallen below what is already earmarked. */
@@ -226,10 +212,12 @@ public final class ResourceState implements Cloneable {
             changed = true;
             onChange.accept(this);
         }
+        unfrozen.set(index);
     }
 
     public void markBooked(long now) {
         lastBookedAt = now;
+        unfrozen.set(index);
     }
 
     public void addBooked(long moreEarmarked, long moreLacking) {
@@ -243,18 +231,6 @@ public final class ResourceState implements Cloneable {
         touch();
     }
 
-    public void setAwaited(Message.@Nullable Awaited wish, int byCell) {
-        awaited = wish;
-        awaitedBy = byCell;
-    }
-
-    public void setOwnerHolds(boolean holds) {
-        if (ownerHolds != holds) {
-            ownerHolds = holds;
-            touch();
-        }
-    }
-
     public void setHealthy(long millicores, long now) {
         if (healthy != millicores) {
             healthFellAt = millicores < healthy ? now : healthFellAt;
@@ -265,11 +241,13 @@ public final class ResourceState implements Cloneable {
 
     public void setReachable(boolean answers) {
         reachable = answers;
+        unfrozen.set(index);
     }
 
     /** For a resource that the cell owns. */
     public void setLent(long lent, long othersUse, long withSilentCells) {
         stranded = withSilentCells;
+        unfrozen.set(index);
         setLoans(lent, Long.MAX_VALUE, othersUse, false);
     }
 
@@ -287,6 +265,7 @@ public final class ResourceState implements Cloneable {
 
     public void setMayBeDraining(boolean doubtful) {
         mayBeDraining = doubtful;
+        unfrozen.set(index);
     }
 
     private void setLoans(long amount, long ceiling, long othersUse, boolean silent) {

@@ -6,23 +6,19 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.state.WaitingNews;
 import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.Guarantees;
-import dev.tollgate.model.Input;
-import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.model.TenantLimit;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,21 +34,21 @@ public final class WaitingRoom {
     private final ResourceStates states;
     private final Timeline time;
     private final RunningQueries running;
-    private final FairOrder order;
+    private final TenantTurns turns;
+    private final Forecasts forecasts;
+    private final OwedRoom owed;
     private final Holds holds;
-    private final BorrowersHolds borrowersHolds;
+    private final Bids bids;
+    private final Lines lines;
+    private final SpareLines spareLines;
+    private final LineGossip gossip;
     private final CheaperLater cheaperLater;
     private final Consumer<Attempt> onTimeUp;
 
     private final Map<Attempt, Stay> stays = new HashMap<>();
-    private final Map<Integer, WaitingLine> lines = new HashMap<>();
-    private final Set<WaitingLine> offering = new LinkedHashSet<>();
     private final Set<Attempt> cutOff = new LinkedHashSet<>();
     /** Those that are to be planned whatever is free. */
     private final RankedQueue due;
-
-    private @Nullable Attempt lastOffered;
-    private @Nullable WaitingLine lastOffering;
 
     public WaitingRoom(LeaderContext context, Consumer<Attempt> onTimeUp) {
         states = context.states();
@@ -60,11 +56,30 @@ public final class WaitingRoom {
         this.onTimeUp = onTimeUp;
         running = new RunningQueries(states, time);
         context.leases().all().forEach(running::inherit);
-        order = new FairOrder(running);
-        holds = new Holds(states, time, running, order);
-        borrowersHolds = new BorrowersHolds(time, holds);
-        cheaperLater = new CheaperLater(context, running);
-        due = new RankedQueue(order);
+        turns = new TenantTurns(running, time, states.estate().tenants());
+        Statements statements = new Statements(states);
+        forecasts = new Forecasts(context, running, statements);
+        owed = new OwedRoom(context, statements, running, turns.weighted());
+        holds = new Holds(context, statements, forecasts, turns, owed);
+        bids = new Bids(context, running, forecasts, holds);
+        lines = new Lines(context, turns, holds);
+        spareLines = new SpareLines(states, turns);
+        gossip = new LineGossip(context, statements, forecasts, holds, owed);
+        cheaperLater = new CheaperLater(context, forecasts);
+        due = new RankedQueue(turns);
+    }
+
+    public WaitingNews gossip() {
+        return gossip;
+    }
+
+    public void sweep() {
+        turns.weighted().sweep();
+        owed.sweep();
+        holds.sweep();
+        lines.sweep();
+        spareLines.sweep(due::add);
+        gossip.sweep();
     }
 
     /** The held room that the query may be planned on. */
@@ -72,43 +87,49 @@ public final class WaitingRoom {
         return holds.lentTo(attempt);
     }
 
+    /** The free room that is owed to other tenants by their weights, but for resources of which it is lent held room. */
+    public Claims keptFrom(Attempt attempt, Claims lent) {
+        Claims kept = owed.keptFrom(attempt);
+        return lent.size() == 0 ? kept : kept.map((resource, amount) -> lent.amountOf(resource) > 0 ? 0 : amount);
+    }
+
     /**
-     * Holds room for a refused query, if that helps.
+     * Asks for room to be held for a refused query, if that helps.
      *
      * @param plan what the query would take of the room as it then stands, or nothing if it would be refused
      */
     public void holdRoom(Attempt attempt, Decision.Rejection refusal, Function<Room, Claims> plan) {
-        holds.consider(attempt, refusal.blockedBy(), plan);
+        bids.consider(attempt, refusal.blockedBy(), plan);
     }
 
     /** What the query should wait for until then, or null if it should take this placement. It never becomes a decision. */
     public Decision.@Nullable Rejection cheaperBy(long until, Attempt attempt, Placement placement) {
-        holds.giveBack(attempt);
-        return cheaperLater.worthWaitingFor(attempt, placement, until);
+        Decision.Rejection cheaper = cheaperLater.worthWaitingFor(attempt, placement, until);
+        if (cheaper != null) {
+            bids.withdraw(attempt);
+        }
+        return cheaper;
     }
 
     public void add(Attempt attempt, Decision.Rejection refusal, long until) {
-        if (attempt == lastOffered && lastOffering != null) {
-            lastOffering.offeredInVain();
-        }
-        Map<WaitingLine, Long> missing = new LinkedHashMap<>();
-        missingIn(attempt, refusal)
-                .forEach((state, amount) ->
-                        withItsPools(state, attempt).forEach(each -> missing.putIfAbsent(lineOf(each), amount)));
         if (attempt.waits++ == 0) {
-            order.join(attempt);
+            turns.join(attempt);
         }
-        missing.forEach((line, amount) -> line.add(attempt, amount));
+        owed.waits(attempt, refusal);
         if (refusal.reason().equals(Reasons.UNREACHABLE)) {
             cutOff.add(attempt);
         }
-        stay(attempt, List.copyOf(missing.keySet()), until);
+        spareLines.add(attempt);
+        stay(attempt, lines.join(attempt, refusal), until);
     }
 
     /** Nobody asks for it, so it is offered nothing, and nothing is held for it. It is listed until its wait is over. */
     public void setAside(Attempt attempt) {
-        order.setAside(attempt);
-        holds.giveBack(attempt);
+        turns.setAside(attempt);
+        owed.leaves(attempt);
+        lines.left(attempt);
+        forecasts.stopAsking(attempt);
+        bids.withdraw(attempt);
         if (time.now() < attempt.waitsUntil) {
             stay(attempt, List.of(), attempt.waitsUntil);
         }
@@ -116,7 +137,7 @@ public final class WaitingRoom {
 
     /** Somebody asks for it, whether or not it stood aside. */
     public void asked(Attempt attempt) {
-        order.bringBack(attempt);
+        turns.bringBack(attempt);
     }
 
     private void stay(Attempt attempt, List<WaitingLine> itsLines, long until) {
@@ -129,47 +150,11 @@ public final class WaitingRoom {
         stays.put(attempt, new Stay(itsLines, nap, end));
     }
 
-    /**
-     * What the plan lacked of each blocker, as it saw the room: with a replaced query's, and without others' guarantees. A
-     * refusal names the obstacles of one placement, so the other full copies of the inputs count too.
-     */
-    private Map<ResourceState, Long> missingIn(Attempt attempt, Decision.Rejection refusal) {
-        Map<ResourceState, Long> missing = new LinkedHashMap<>();
-        for (Decision.Blocker blocker : refusal.blockedBy()) {
-            missing.put(states.named(blocker.resource()), blocker.needed() - blocker.free());
-        }
-        if (!refusal.reason().equals(Reasons.NO_CAPACITY) && !refusal.reason().equals(Reasons.UNREACHABLE)) {
-            return missing;
-        }
-        for (Input input : attempt.query.inputs()) {
-            for (String copy : input.sites()) {
-                ResourceState site = states.named(copy);
-                long lacking = (long) (1000 * input.cores()) - holds.freeFor(attempt, site);
-                if (lacking > 0 && missing.size() < WaitingRules.MOST_LINES) {
-                    missing.putIfAbsent(site, lacking);
-                }
-            }
-        }
-        return missing;
-    }
-
-    /** What is free of a site also changes with other tenants' use of their guarantees, which is nothing to this query. */
-    private List<ResourceState> withItsPools(ResourceState state, Attempt attempt) {
-        String site = state.resource().name();
-        TenantLimit tenant = states.estate().rulesOf(attempt.query.tenant());
-        if (states.poolsOf(state).isEmpty()) {
-            return List.of(state);
-        }
-        ResourceState shared = states.named(Guarantees.sharedPool(site));
-        return tenant.guaranteedCores().containsKey(site)
-                ? List.of(state, shared, states.named(Guarantees.ownPool(site, tenant.name())))
-                : List.of(state, shared);
-    }
-
     public void remove(Attempt attempt) {
         Stay stay = stays.remove(attempt);
         if (stay != null) {
             stay.lines.forEach(line -> line.remove(attempt));
+            spareLines.remove(attempt);
             stay.nap.cancel();
             stay.end.cancel();
             due.remove(attempt);
@@ -179,55 +164,66 @@ public final class WaitingRoom {
 
     /** Call it before the claims count against the room. */
     public void booked(Attempt attempt, Claims claims) {
-        holds.giveBack(attempt);
+        for (int resource : bids.needsOf(attempt).resources()) {
+            holds.review(states.get(resource));
+        }
         holds.booked(attempt, claims);
+        owed.leaves(attempt);
         running.add(attempt, claims);
         if (attempt.waits > 0) {
-            order.hadTurn(attempt);
+            turns.hadTurn(attempt);
+            spareLines.booked(attempt);
+        }
+        turns.loadChanged(attempt.query.tenant());
+    }
+
+    public void fellThrough(Attempt attempt) {
+        lines.fellThrough(attempt);
+    }
+
+    /** Its booking has ended with no admission. */
+    public void unbooked(String id) {
+        turns.weighted().fellThrough(id);
+        released(id);
+    }
+
+    public void released(String id) {
+        turns.weighted().released(id);
+        String tenant = running.remove(id);
+        if (tenant != null) {
+            turns.loadChanged(tenant);
         }
     }
 
-    /** Its booking or its lease has ended. */
-    public void released(String id) {
-        running.remove(id);
-    }
-
     public void rejected(Attempt attempt, Decision.Rejection refusal) {
-        holds.giveBack(attempt);
+        bids.withdraw(attempt);
         holds.rejected(attempt, refusal.blockedBy());
     }
 
     public void finished(Attempt attempt) {
+        forecasts.stopAsking(attempt);
         if (attempt.waits > 0) {
             remove(attempt);
-            holds.giveBack(attempt);
-            order.leave(attempt);
+            bids.withdraw(attempt);
+            lines.left(attempt);
+            owed.leaves(attempt);
+            turns.leave(attempt);
         }
     }
 
     /** Held room grows first, and what is left is offered to the line. */
     public void review(ResourceState state) {
-        if (state.owned) {
-            borrowersHolds.review(state);
+        holds.review(state);
+        Attempt served = bids.review(state);
+        if (served != null && stays.containsKey(served)) {
+            due.add(served);
         }
-        Attempt holder = holds.review(state);
-        if (holder != null && stays.containsKey(holder)) {
-            due.add(holder);
-        }
-        WaitingLine line = stays.isEmpty() ? null : lines.get(state.index);
-        if (line != null && line.review()) {
-            offering.add(line);
-        }
+        lines.review(state);
     }
 
-    /** No room falls free under an index that a move has closed, so its line is planned again, and joins the new one's. */
     public void takeUpEstate() {
-        for (Ownership.Move move : states.estate().moves()) {
-            WaitingLine closed = lines.remove(move.from());
-            if (closed != null) {
-                closed.attempts().forEach(due::add);
-            }
-        }
+        turns.takeUp(states.estate().tenants());
+        lines.dissolveClosed(due::add);
     }
 
     public void somethingRecovered() {
@@ -236,7 +232,7 @@ public final class WaitingRoom {
     }
 
     public boolean mayHaveNext() {
-        return !due.isEmpty() || !offering.isEmpty();
+        return !due.isEmpty() || lines.hasOffers();
     }
 
     public int size() {
@@ -245,19 +241,7 @@ public final class WaitingRoom {
 
     /** The first in order of those that are due, or are offered room. It stays until it is removed. */
     public @Nullable Attempt next() {
-        lastOffered = due.first();
-        lastOffering = null;
-        for (Iterator<WaitingLine> each = offering.iterator(); each.hasNext(); ) {
-            WaitingLine line = each.next();
-            Attempt first = line.next();
-            if (first == null) {
-                each.remove();
-            } else if (lastOffered == null || order.goesBefore(first, lastOffered)) {
-                lastOffered = first;
-                lastOffering = line;
-            }
-        }
-        return lastOffered;
+        return lines.next(due.first());
     }
 
     /** The oldest first. */
@@ -271,10 +255,11 @@ public final class WaitingRoom {
         return attempts().stream()
                 .map(attempt -> new WaitingQuery(
                         attempt.query,
+                        attempt.attendance.isAbsent(time.now()),
                         attempt.arrivedAt,
                         (double) (time.now() - attempt.arrivedAt) / Timeline.SECOND,
                         attempt.lastSetback,
-                        holds.heldFor(attempt)))
+                        heldFor(attempt)))
                 .toList();
     }
 
@@ -282,11 +267,17 @@ public final class WaitingRoom {
     private long nap(Attempt attempt, long left) {
         long usual = Math.min(WaitingRules.LONGEST_NAP, Math.min(time.now() - attempt.arrivedAt, 2 * left) / 4);
         long planning = Math.max(WaitingRules.LEAST_PLANNING_TIME, attempt.planningTime);
-        long fair = WaitingRules.NAP_PER_PLANNING_TIME * planning * order.crowdLike(attempt);
-        return WaitingRules.TICK + Math.max(usual, fair);
+        long fair = WaitingRules.NAP_PER_PLANNING_TIME * planning * turns.crowdLike(attempt);
+        return WaitingRules.TICK + Math.max(forecasts.owesAnswerTo(attempt) ? 0 : usual, fair);
     }
 
-    private WaitingLine lineOf(ResourceState state) {
-        return lines.computeIfAbsent(state.index, resource -> new WaitingLine(state, order, holds));
+    /** By the resource's name. */
+    private Map<String, Long> heldFor(Attempt attempt) {
+        Map<String, Long> held = new TreeMap<>();
+        for (int resource : bids.needsOf(attempt).resources()) {
+            ResourceState state = states.get(resource);
+            held.put(state.resource().name(), holds.heldFor(attempt, state));
+        }
+        return held;
     }
 }

@@ -3,15 +3,18 @@ package dev.tollgate.spark.executors;
 import dev.tollgate.spark.settings.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.TaskInfo;
@@ -27,19 +30,24 @@ public final class Slots implements AutoCloseable {
     /** A killed task ends at its next row. One on a host that has gone silent must not keep its lease for minutes. */
     private static final Duration KILL_PATIENCE = Duration.ofSeconds(10);
 
+    /** How long tasks get to end by themselves, once their cores have been taken back. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
     private static final long POLL_MS = 20;
     private static final Map<String, Slots> OPEN = new ConcurrentHashMap<>();
 
     final Settings.Site site;
 
     private final String id;
-    private final int count;
+    private final IntSupplier count;
     private final BooleanSupplier leased;
     private final List<TaskInfo> running = new ArrayList<>();
+    private final Set<Long> killed = new HashSet<>();
     private boolean full;
+    private long fittedNanos = System.nanoTime();
 
-    /** No task starts unless {@code leased} holds. */
-    public Slots(Settings.Site site, int count, BooleanSupplier leased) {
+    /** No task starts unless {@code leased} holds. If {@code count} can change, the caller must {@link #follow} it. */
+    public Slots(Settings.Site site, IntSupplier count, BooleanSupplier leased) {
         this.site = site;
         this.count = count;
         this.leased = leased;
@@ -49,7 +57,7 @@ public final class Slots implements AutoCloseable {
 
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
     public static <T> T forChore(SparkContext context, Pin pin, Supplier<T> job) {
-        try (Slots slots = new Slots(pin.site(), pin.cores(), () -> true)) {
+        try (Slots slots = new Slots(pin.site(), pin::cores, () -> true)) {
             return slots.during(context, job);
         }
     }
@@ -87,8 +95,31 @@ public final class Slots implements AutoCloseable {
         }
     }
 
+    /** Starts tasks on cores that have come, and kills the newest tasks on those that have gone. Spark runs them again later. */
+    public void follow(SparkContext context) {
+        if (wereFull() && hasFree()) {
+            context.schedulerBackend().reviveOffers();
+        }
+        // Spark calls this class under its scheduler's lock, so it must not be called under this one's.
+        toKill(System.nanoTime()).forEach(task -> context.killTaskAttempt(task, true, "Tollgate took its core back"));
+    }
+
+    synchronized List<Long> toKill(long nowNanos) {
+        int allowed = count.getAsInt();
+        if (inUse() <= allowed) {
+            fittedNanos = nowNanos;
+        }
+        return nowNanos - fittedNanos < GRACE.toNanos()
+                ? List.of()
+                : running.stream()
+                        .skip(allowed)
+                        .map(TaskInfo::taskId)
+                        .filter(killed::add)
+                        .toList();
+    }
+
     synchronized boolean hasFree() {
-        full = inUse() >= count;
+        full = inUse() >= count.getAsInt();
         return !full && leased.getAsBoolean();
     }
 

@@ -1,31 +1,33 @@
 package dev.tollgate.spark.plan;
 
-import dev.tollgate.spark.PlacementException;
-import java.io.IOException;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.util.ThreadUtils;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.util.Try;
 
 /** The files that one step of a plan reads, after partition pruning. */
 public final class Scan {
@@ -69,29 +71,72 @@ public final class Scan {
         }
     }
 
-    /** They wait for the file system, and need little processor time. */
-    private static final int THREADS = 32;
-
     final FileSourceScanExec step;
     boolean keepsPartitions;
 
     private final List<File> files = new ArrayList<>();
-    private final List<Shard> shards = new ArrayList<>();
-    private @Nullable Map<String, Long> modifiedMs;
+    private final Folders folders;
+    private final List<Shard> shards;
+    private final Map<Folder, List<Copy>> listedCopies = new HashMap<>();
 
     Scan(FileSourceScanExec step, Folders folders) {
         this.step = step;
+        this.folders = folders;
         CollectionConverters.asJava(step.selectedPartitions().filePartitionIterator())
                 .forEachRemaining(partition -> CollectionConverters.asJava(partition.files())
                         .forEachRemaining(file -> files.add(new File(partition.values(), file))));
+        shards = shardsOf(files);
+        if (source() == null) {
+            new Listing(step, folders)
+                    .check(
+                            files.stream().map(file -> file.status().getPath()).toList(),
+                            byFolder(files).keySet());
+        }
+    }
+
+    /** Null if the driver listed the files. */
+    public @Nullable TableSource source() {
+        return step.relation().location() instanceof TableSource source ? source : null;
+    }
+
+    /** Those in which plain Spark would read the files. */
+    public List<FilePartition> plainPartitions() {
+        TableSource source = source();
+        return source != null ? source.plainPartitions() : partitions(readAll(Map.of()));
+    }
+
+    static List<FilePartition> partitions(FileSourceScanExec scan) {
+        return Stream.of(scan.inputRDD().partitions())
+                .map(FilePartition.class::cast)
+                .toList();
+    }
+
+    /** All that is read for those files. The folders that hold nothing but their delete files come last. */
+    List<Shard> shardsOf(List<File> chosen) {
+        TableSource source = source();
+        Map<Folder, List<FileStatus>> deletes = new TreeMap<>(Comparator.comparing(Folder::name));
+        if (source != null) {
+            chosen.stream()
+                    .flatMap(file -> source.deleteFiles(file.status()).stream())
+                    .distinct()
+                    .forEach(file -> deletes.computeIfAbsent(folders.of(file.getPath()), folder -> new ArrayList<>())
+                            .add(file));
+        }
+        List<Shard> all = new ArrayList<>();
+        byFolder(chosen)
+                .forEach((folder, own) ->
+                        all.add(new Shard(this, folder, own, requireNonNullElse(deletes.remove(folder), List.of()))));
+        deletes.forEach((folder, own) -> all.add(new Shard(this, folder, List.of(), own)));
+        return all;
+    }
+
+    private Map<Folder, List<File>> byFolder(List<File> chosen) {
         Map<Folder, List<File>> byFolder = new TreeMap<>(Comparator.comparing(Folder::name));
-        for (File file : files) {
+        for (File file : chosen) {
             byFolder.computeIfAbsent(folders.of(file.status().getPath()), folder -> new ArrayList<>())
                     .add(file);
         }
-        byFolder.forEach((folder, own) -> shards.add(new Shard(this, folder, own)));
-        new Listing(step, folders)
-                .check(files.stream().map(file -> file.status().getPath()).toList(), byFolder.keySet());
+        return byFolder;
     }
 
     /** The table that a path or pattern is part of: all before its first wildcard or partition. */
@@ -121,38 +166,15 @@ public final class Scan {
         return read(files, options);
     }
 
-    /**
-     * The time of the driver's copy of each file that has several, by its {@link Folder#normal} path. It asks once for all sites.
-     * Spark's list cannot say: it may be older than the file, and Delta's has the times in its log.
-     */
-    public synchronized Map<String, Long> modifiedMs() {
-        if (modifiedMs == null) {
-            HadoopFsRelation table = step.relation();
-            Configuration conf = table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
-            List<Path> copied = shards.stream()
-                    .filter(shard -> shard.folder().hasCopies())
-                    .flatMap(shard -> shard.files().stream())
-                    .map(file -> file.status().getPath())
-                    .toList();
-            List<Try<Long>> times = Scala.list(ThreadUtils.parmap(
-                    Scala.seq(copied), "tollgate-versions", THREADS, file -> Try.apply(() -> modifiedMs(file, conf))));
-            Map<String, Long> byPath = new HashMap<>();
-            for (int i = 0; i < copied.size(); i++) {
-                byPath.put(Folder.normal(copied.get(i)), times.get(i).get());
-            }
-            modifiedMs = byPath;
-        }
-        return modifiedMs;
+    /** That with which the driver reaches the files. */
+    public Configuration conf() {
+        HadoopFsRelation table = step.relation();
+        return table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
     }
 
-    private static long modifiedMs(Path file, Configuration conf) {
-        try {
-            return file.getFileSystem(conf).getFileStatus(file).getModificationTime();
-        } catch (IOException fault) {
-            throw new PlacementException(
-                    "The driver listed " + file + ", but cannot find it now. Run REFRESH TABLE. " + fault.getMessage(),
-                    fault);
-        }
+    /** They are found once for each folder, since two sites that read parts of one file must read one version. */
+    public synchronized List<Copy> listedCopies(Folder folder, Supplier<List<Copy>> find) {
+        return listedCopies.computeIfAbsent(folder, absent -> find.get());
     }
 
     List<Shard> shards() {

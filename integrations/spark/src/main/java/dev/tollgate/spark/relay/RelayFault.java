@@ -53,6 +53,14 @@ public final class RelayFault extends IOException {
         return fault;
     }
 
+    boolean isOtherVersion() {
+        return status == 412;
+    }
+
+    boolean isPastTheEnd() {
+        return status == 416;
+    }
+
     boolean isFull() {
         return status == 429;
     }

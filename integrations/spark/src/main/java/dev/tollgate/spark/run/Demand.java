@@ -8,6 +8,7 @@ import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,14 @@ final class Demand {
 
     /** Spark's own steps around the smallest job. */
     private static final double LEAST_DURATION_S = 0.5;
+
+    /** To start a far task and hear from it, for its relay to learn of the lease, and to fetch a file. */
+    private static final int ROUND_TRIPS = 3;
+
+    private static final double SHORT_TASK_S = 1;
+
+    /** A new shape often takes five times its estimate. */
+    private static final double SHORT_NEW_TASK_S = SHORT_TASK_S / 5;
 
     private static final String HOME_GROUP = "home";
 
@@ -42,6 +51,11 @@ final class Demand {
     private final String home;
     private final Map<Work, Inputs> byWork = new LinkedHashMap<>();
     private final Map<String, Double> crossingGb = new HashMap<>();
+    private final Set<String> likelySites = new HashSet<>();
+
+    /** The inputs that had better be read where they are, by their places in the query. */
+    private final Set<Integer> local = new HashSet<>();
+
     private double computeS;
     private double expectedCoreS;
 
@@ -70,11 +84,48 @@ final class Demand {
         return requireNonNull(byWork.get(work));
     }
 
-    /** A task does not compute while it waits for bytes, so the two times add up. */
     Request request() {
-        double busiestLinkGb = crossingGb.values().stream().max(Double::compare).orElse(0.0);
-        double durationS = Math.max(LEAST_DURATION_S, computeS + estimates.limits.secondsFor(busiestLinkGb));
-        return new Request(inputs, estimates.limits.sites(), durationS, expectedCoreS);
+        double durationS = durationS(computeS, estimates.limits.secondsFor(busiestLinkGb()));
+        return new Request(inputs, local, estimates.limits.sites(), likelySites, durationS, expectedCoreS, null);
+    }
+
+    /** How long it should take if it has links of that rate to itself. */
+    double durationAloneS(double gbps) {
+        return durationS(computeS, busiestLinkGb() * 8 / gbps);
+    }
+
+    /**
+     * Its planned time, had it known what it would use. By the clock, a wait for Spark's scheduler would count as an overrun,
+     * and raise the floors of all its tenant's queries.
+     */
+    double fullSpeedS() {
+        double taskS = works().stream()
+                .filter(work -> of(work).first() >= 0)
+                .mapToDouble(work -> (work.coreS + estimates.of(work).waitS())
+                        / estimates.of(work).cores())
+                .max()
+                .orElse(0);
+        return durationS(taskS, estimates.limits.secondsFor(busiestLinkGb()));
+    }
+
+    int usefulTasks(Work work) {
+        return Widths.usefulTasks(estimates.of(work));
+    }
+
+    /** Into how many tasks to divide a work whose cores can be taken back, so that few must be killed for that. */
+    int shortTasks(Work work) {
+        Estimates.Run run = estimates.of(work);
+        return (int) Math.max(run.cores(), run.coreS() / (estimates.knows(work) ? SHORT_TASK_S : SHORT_NEW_TASK_S));
+    }
+
+    /** A task does not compute while it waits for bytes, so the times add up. */
+    private double durationS(double taskS, double transferS) {
+        return Math.max(
+                LEAST_DURATION_S, taskS + transferS + (crossesSites() ? ROUND_TRIPS * estimates.roundTripS : 0));
+    }
+
+    private double busiestLinkGb() {
+        return crossingGb.values().stream().max(Double::compare).orElse(0.0);
     }
 
     /** A result's route can cross a site that has lost only its relay. */
@@ -92,7 +143,7 @@ final class Demand {
 
     private Demand with(List<Work> works) {
         for (Work work : works) {
-            int most = 1
+            int most = (work.fragment.writesAt() == null ? 1 : 2)
                     + (work.made == null
                             ? work.shards().size() + work.broadcasts().size()
                             : work.gbAbroad(home).size());
@@ -107,7 +158,8 @@ final class Demand {
     private Inputs addToRun(Work work) {
         Estimates.Run run = estimates.of(work);
         boolean withOutput = quoted || run.makesLittle();
-        computeS = Math.max(computeS, run.coreS() / run.cores());
+        computeS = Math.max(computeS, run.taskS());
+        likelySites.add(run.site());
         expectedCoreS += run.coreS();
         run.readGb().forEach(this::cross);
         if (withOutput && !run.site().equals(home)) {
@@ -115,7 +167,8 @@ final class Demand {
         }
         int first = inputs.size();
         int cores = quoted ? 0 : run.cores();
-        if (work.shards().isEmpty()) {
+        String tableSite = work.fragment.writesAt();
+        if (work.shards().isEmpty() && tableSite == null) {
             add("final steps", List.of(home), 0, cores, null, List.of(home));
             return new Inputs(first, Map.of(), Map.of());
         }
@@ -123,9 +176,15 @@ final class Demand {
         boolean atHome = work.staysAtHome()
                 || (!withOutput && run.site().equals(home) && work.part.steps().allows(home));
         List<String> only = atHome ? List.of(home) : work.part.steps().sites();
-        String group = work.shards().size() + work.broadcasts().size() > 1 || only != null ? "join-" + first : null;
+        String group = work.shards().size() + work.broadcasts().size() > 1 || only != null || tableSite != null
+                ? "join-" + first
+                : null;
+        boolean belongsAtItsData = estimates.belongsAtItsData(work);
         for (Shard shard : work.shards()) {
             boolean leads = inputs.size() == first;
+            if (belongsAtItsData && estimates.copies(shard.folder()).contains(run.site())) {
+                local.add(inputs.size());
+            }
             inputs.add(new Input(
                     shard.folder().name() + "#" + inputs.size(),
                     estimates.copies(shard.folder()),
@@ -135,6 +194,18 @@ final class Demand {
                     work.fragment.kind == Fragment.Kind.SPLIT && run.cores() > 1 && shard.canSplit(),
                     group,
                     estimates.living(shard.folder().allowedSites())));
+        }
+        if (tableSite != null) {
+            boolean leads = inputs.size() == first;
+            inputs.add(new Input(
+                    "written files#" + inputs.size(),
+                    List.of(tableSite),
+                    0,
+                    leads ? cores : 0,
+                    leads && withOutput ? declared(run.outputGb()) : 0,
+                    false,
+                    group,
+                    List.of(tableSite)));
         }
         Map<Fragment, Integer> broadcasts = new HashMap<>();
         for (Fragment feed : work.broadcasts()) {

@@ -6,6 +6,7 @@ import dev.tollgate.client.Reservation;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Placement;
 import dev.tollgate.sizing.Usage;
+import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.Pin;
 import dev.tollgate.spark.executors.Slots;
@@ -15,7 +16,6 @@ import dev.tollgate.spark.plan.Shard;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -33,15 +32,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What runs under one lease: works on their cores, or the fetching of their outputs over its links. */
 final class Stage {
-    private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
-
-    private static final int FETCHES_AT_ONCE = 8;
-
     final Reservation reservation;
 
     private final Demand demand;
@@ -54,7 +47,7 @@ final class Stage {
     private final Map<String, Slots> slots = new HashMap<>();
     private final Executors.Pins pins;
     private final List<Work> toRun;
-    private final Set<String> relaysUsed = ConcurrentHashMap.newKeySet();
+    private final Traffic traffic;
 
     Stage(Statement statement, Executors.Pins pins, Demand demand, Reservation reservation) {
         this.statement = statement;
@@ -65,7 +58,8 @@ final class Stage {
         settings = application.settings;
         placement = reservation.placement();
         lease = new Lease(reservation);
-        supervisor = new Supervisor(statement.session, lease::check, reservation::down);
+        traffic = new Traffic(application, reservation.id());
+        supervisor = new Supervisor(statement.session, this::keepToLease, reservation::down);
         toRun = demand.works().stream()
                 .filter(work -> demand.of(work).first() >= 0)
                 .toList();
@@ -74,6 +68,22 @@ final class Stage {
     /** Returns the first fault. An output that its placement does not cover is left for a later stage. */
     @Nullable
     Throwable run() {
+        try {
+            return runAndFetch();
+        } catch (PlacementException fault) {
+            if (reservation.gaveUp() && !Thread.currentThread().isInterrupted()) {
+                return fault;
+            }
+            throw fault;
+        }
+    }
+
+    private void keepToLease() {
+        lease.check();
+        slots.values().forEach(own -> own.follow(application.context));
+    }
+
+    private @Nullable Throwable runAndFetch() {
         Throwable fault;
         try {
             toRun.forEach(work -> shares(demand.of(work).first()).keySet().forEach(this::openSlots));
@@ -84,6 +94,7 @@ final class Stage {
         if (fault != null) {
             return fault;
         }
+        traffic.allTasksEnded();
         Supplier<@Nullable Throwable> fetches = () -> supervisor.await(
                 demand.works().stream().filter(this::covers).map(this::fetch).toList());
         return toRun.isEmpty()
@@ -99,42 +110,27 @@ final class Stage {
     /** Once its cancelled tasks have ended. */
     boolean release(boolean completed) {
         slots.values().forEach(Slots::awaitIdle);
-        return lease.release(completed, this::actual);
+        return lease.release(completed && !reservation.gaveUp(), this::actual);
     }
 
     private Actual actual() {
         return new Actual(
                 toRun.stream().mapToLong(Work::bytes).sum() / 1e9,
                 toRun.stream().mapToDouble(work -> work.coreS).sum(),
-                traffic());
+                traffic.total(),
+                placement.paced() ? demand.fullSpeedS() : null);
     }
 
-    /** A part of a core counts as a whole one. */
     private void openSlots(String site) {
-        long millicores = placement.reserved().millicores().getOrDefault(site, 0L);
-        int count = (int) Math.max(1, (millicores + 999) / 1000);
-        slots.computeIfAbsent(site, name -> new Slots(settings.site(site), count, lease::isHeld));
+        slots.computeIfAbsent(site, name -> new Slots(settings.site(site), () -> lease.coresAt(site), lease::isHeld));
     }
 
-    private double coresOf(Work work) {
-        return demand.inputs.get(demand.of(work).first()).cores();
-    }
-
-    /** The bytes on each link. Null if a relay cannot say. */
-    private @Nullable Map<String, Long> traffic() {
-        Map<String, Long> bytes = new TreeMap<>();
-        try {
-            for (String site : relaysUsed) {
-                application
-                        .relay(site)
-                        .traffic(reservation.id())
-                        .forEach((link, count) -> bytes.merge(link, count, Long::sum));
-            }
-            return bytes;
-        } catch (IOException fault) {
-            LOG.warn("The bytes that {} moved are not known: {}", reservation.id(), fault.getMessage());
-            return null;
-        }
+    /** The works at a site share its slots, so a long one can use the cores that a short one leaves. */
+    private int tasksOf(Work work, String site, double share) {
+        double own = placement.floor() < 1
+                ? demand.shortTasks(work)
+                : demand.inputs.get(demand.of(work).first()).cores();
+        return (int) Math.max(1, Math.max(own * share + 1e-6, Math.min(lease.coresAt(site), demand.usefulTasks(work))));
     }
 
     /** Whether all that it made abroad was admitted, on a route that it may take. */
@@ -173,11 +169,21 @@ final class Stage {
             long startNanos = System.nanoTime();
             Map<String, SiteJob> jobs = new LinkedHashMap<>();
             reads(id, inputs, work, shares).forEach((site, reads) -> {
-                Pin pin = pins.pin(site, (int) Math.max(1, coresOf(work) * shares.getOrDefault(site, 0.0) + 1e-6));
-                jobs.put(site, new SiteJob(statement, requireNonNull(slots.get(site)), pin, work.fragment, reads));
+                Map<Fragment, RelayClient> broadcasts = broadcasts(id, inputs, site);
+                Pin pin = pins.pin(site, tasksOf(work, site, shares.getOrDefault(site, 0.0)));
+                jobs.put(
+                        site,
+                        new SiteJob(
+                                statement,
+                                requireNonNull(slots.get(site)),
+                                pin,
+                                work.fragment,
+                                reads,
+                                broadcasts,
+                                traffic.reportAt(site)));
             });
             List<FutureTask<List<Work.Output>>> running = new ArrayList<>();
-            jobs.forEach((site, job) -> running.add(supervisor.fork(() -> job.run(broadcasts(id, inputs, site)))));
+            jobs.values().forEach(job -> running.add(supervisor.fork(job::run)));
             List<Work.Output> made = new ArrayList<>();
             Supervisor.joinAll(running).forEach(made::addAll);
             double coreS = jobs.values().stream().mapToDouble(SiteJob::coreS).sum();
@@ -197,26 +203,35 @@ final class Stage {
         Interleaving interleaving = work.fragment.interleaving();
         if (shares.size() == 1 && interleaving == null) {
             String site = shares.keySet().iterator().next();
-            List<SiteJob.Read> all = new ArrayList<>();
-            work.shards().forEach(shard -> all.add(read(id, inputs.first() + all.size(), site, shard, null)));
-            return Map.of(site, all);
+            return Map.of(site, readsAt(site, id, inputs, work, null));
         }
         Shard shard = work.shards().get(0);
         shard.deal(interleaving == null ? shard.partitions() : interleaving.piecesOf(shard), shares)
-                .forEach((site, slice) -> reads.put(site, List.of(read(id, inputs.first(), site, shard, slice))));
+                .forEach((site, slice) -> reads.put(site, readsAt(site, id, inputs, work, slice)));
         return reads;
     }
 
+    /** A slice is of the first shard. Any others then hold its delete files. */
+    private List<SiteJob.Read> readsAt(
+            String site, String id, Demand.Inputs inputs, Work work, @Nullable List<FilePartition> slice) {
+        List<SiteJob.Read> all = new ArrayList<>();
+        work.shards()
+                .forEach(shard ->
+                        all.add(read(id, inputs.first() + all.size(), site, shard, all.isEmpty() ? slice : null)));
+        return all;
+    }
+
     private SiteJob.Read read(String id, int input, String site, Shard shard, @Nullable List<FilePartition> slice) {
-        RelayClient relay = shard.folder().sites().contains(site) ? application.relay(site) : used(site);
-        return new SiteJob.Read(shard, relay.input(id, input, shard.folder().name()), slice);
+        RelayClient relay = shard.folder().sites().contains(site) ? application.relay(site) : traffic.use(site);
+        return new SiteJob.Read(id, shard, relay.input(id, input, shard.folder().name()), slice);
     }
 
     private Map<Fragment, RelayClient> broadcasts(String id, Demand.Inputs inputs, String site) {
         Map<Fragment, RelayClient> relays = new HashMap<>();
         if (!site.equals(settings.home())) {
             inputs.broadcasts()
-                    .forEach((feed, input) -> relays.put(feed, used(site).input(id, input, RelayClient.SCRATCH)));
+                    .forEach(
+                            (feed, input) -> relays.put(feed, traffic.use(site).input(id, input, RelayClient.SCRATCH)));
         }
         return relays;
     }
@@ -227,12 +242,12 @@ final class Stage {
         List<Work.Output> abroad = work.outputs()
                 .filter(output -> output.isAbroad(settings.home()))
                 .toList();
-        Semaphore turns = new Semaphore(FETCHES_AT_ONCE);
+        Semaphore turns = new Semaphore(Scratch.COPIES_AT_ONCE);
         return supervisor.start(abroad.isEmpty() ? Set.of() : resourcesOf(work), () -> {
             List<FutureTask<Boolean>> copies = new ArrayList<>();
             for (Work.Output output : abroad) {
                 Integer input = inputs.outputs().get(output.site());
-                RelayClient relay = used(settings.home());
+                RelayClient relay = traffic.use(settings.home());
                 RelayClient file = (input == null
                                 ? relay.output(id, inputs.first(), output.site())
                                 : relay.input(id, input, RelayClient.SCRATCH))
@@ -272,10 +287,5 @@ final class Stage {
             IntStream.range(1, route.size()).forEach(hop -> resources.add(route.get(hop - 1) + ">" + route.get(hop)));
         });
         return resources;
-    }
-
-    private RelayClient used(String site) {
-        relaysUsed.add(site);
-        return application.relay(site);
     }
 }

@@ -1,10 +1,13 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.model.Weight;
 import dev.tollgate.relay.link.Ask;
 import dev.tollgate.relay.link.Headroom;
 import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.relay.link.SpareScheduler;
 import io.vertx.core.Context;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one link's {@link SpareScheduler} on the clock, for the reads of every event loop. */
 final class OutgoingLink implements Window.Pace {
@@ -28,8 +31,12 @@ final class OutgoingLink implements Window.Pace {
         this.timers = timers;
     }
 
-    synchronized SpareScheduler.Claim claim(double rank) {
-        return scheduler.claim(rank);
+    synchronized SpareScheduler.Claim claim(String tenant, double rank) {
+        return scheduler.claim(tenant, rank);
+    }
+
+    synchronized void setWeights(SpareScheduler.Claim claim, @Nullable List<Weight> weights) {
+        scheduler.setWeights(claim, weights);
     }
 
     synchronized int grantBytes() {
@@ -55,8 +62,15 @@ final class OutgoingLink implements Window.Pace {
         }
     }
 
-    synchronized void hear(LinkReport report) {
+    void hear(LinkReport report) {
+        // The window calls this link under its own lock, so it is told outside this one.
+        window.setStatedRoundTrip(statedRoundTripS());
+        adjustSpare(report);
+    }
+
+    private synchronized void adjustSpare(LinkReport report) {
         if (report.roundTripS() != null && bytesPerS() > 0) {
+            headroom.setStatedRoundTrip(statedRoundTripS());
             headroom.hear(report.roundTripS(), bytesPerS(), Passage.nowS());
         } else {
             headroom.hear(Passage.nowS());
@@ -72,6 +86,10 @@ final class OutgoingLink implements Window.Pace {
     @Override
     public double bytesPerS() {
         return rates.bytesPerS(name);
+    }
+
+    private double statedRoundTripS() {
+        return rates.roundTripS(name);
     }
 
     @Override

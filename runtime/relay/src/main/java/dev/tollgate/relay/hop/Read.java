@@ -14,9 +14,12 @@ import java.util.Map;
  * @param headOnly whether only the headers are wanted
  */
 public record Read(ReadRoute route, String path, Map<String, String> headers, boolean headOnly) {
+    /** A header that asks for an ETag which every copy with the same bytes shares. */
+    public static final String WANT_DIGEST = "Tollgate-Digest";
+
     /** Those that are passed on from hop to hop. */
-    private static final List<String> HEADERS =
-            List.of("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since");
+    private static final List<String> HEADERS = List.of(
+            "Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", WANT_DIGEST);
 
     public static Read of(HttpServerRequest request, ReadRoute route, String path) {
         Map<String, String> headers = new HashMap<>();
@@ -26,5 +29,11 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
             }
         }
         return new Read(route, path, headers, request.method().equals(HttpMethod.HEAD));
+    }
+
+    public Read wantingDigest() {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(WANT_DIGEST, "sha-256");
+        return new Read(route, path, more, headOnly);
     }
 }

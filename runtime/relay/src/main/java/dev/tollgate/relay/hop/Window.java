@@ -1,5 +1,6 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.relay.link.RecentLeast;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
@@ -43,12 +44,19 @@ final class Window {
 
     private final Pace pacer;
     private final Set<Share> waiting = new LinkedHashSet<>();
+    private final RecentLeast recent = new RecentLeast();
+    private double statedRoundTripS;
     private long sentBytes;
     private long confirmedBytes;
     private double quickestReceiptS = Double.POSITIVE_INFINITY;
 
     Window(Pace pacer) {
         this.pacer = pacer;
+    }
+
+    /** The topology's. */
+    synchronized void setStatedRoundTrip(double roundTripS) {
+        statedRoundTripS = roundTripS;
     }
 
     /** One read's part. */
@@ -133,6 +141,7 @@ final class Window {
 
     private void confirm(Write write, double nowS) {
         quickestReceiptS = Math.min(quickestReceiptS, nowS - write.atS);
+        recent.hear(nowS - write.atS, nowS);
         if (write.end > confirmedBytes) {
             // If they were held up, they have only just crossed, and no second burst may follow them.
             pacer.countFrom(nowS - roundTripS(), sentBytes - confirmedBytes);
@@ -147,6 +156,6 @@ final class Window {
 
     /** The least that has been seen, since the others include waits in the buffers. */
     synchronized double roundTripS() {
-        return quickestReceiptS <= LONGEST_ROUND_TRIP_S ? quickestReceiptS : 0;
+        return quickestReceiptS <= LONGEST_ROUND_TRIP_S ? Math.max(quickestReceiptS, recent.upTo(statedRoundTripS)) : 0;
     }
 }

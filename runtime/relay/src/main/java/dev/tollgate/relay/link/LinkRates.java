@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The newest rate of each link that a relay has heard of, from the cluster or from other relays. Any thread may use it. */
 public final class LinkRates {
-    /** One direction's rate in one version of the topology. */
-    public record Rate(long version, double bytesPerS) {}
+    /** One direction's rate and round trip in one version of the topology. */
+    public record Rate(long version, double bytesPerS, double roundTripS) {}
 
     private final Map<String, Rate> byLink = new ConcurrentHashMap<>();
 
@@ -20,6 +20,12 @@ public final class LinkRates {
     public double bytesPerS(String link) {
         Rate rate = byLink.get(link);
         return rate == null ? 0 : rate.bytesPerS;
+    }
+
+    /** As the topology states it. It is 0 until one is known. */
+    public double roundTripS(String link) {
+        Rate rate = byLink.get(link);
+        return rate == null ? 0 : rate.roundTripS;
     }
 
     /** Those of them that are known. */

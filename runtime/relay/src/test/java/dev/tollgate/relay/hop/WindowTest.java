@@ -1,6 +1,7 @@
 package dev.tollgate.relay.hop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.testing.KnownBug;
 import java.util.Comparator;
@@ -56,6 +57,19 @@ class WindowTest {
                     .sum();
             assertThat((double) bytes).isBetween(0.95 * bytesPerS, 1.05 * bytesPerS);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.16, 0.16", "0.9, 0.2"})
+    void aWindowFollowsALongerPathUpToTheTopologysRoundTrip(double receiptS, double believedS) {
+        Window window = new Window(new Pacer(1e7));
+        window.setStatedRoundTrip(0.2);
+        Window.Share share = window.new Share();
+        share.send(1, 0);
+        share.hear(1, 0.001);
+        share.send(1, 11);
+        share.hear(2, 11 + receiptS);
+        assertThat(window.roundTripS()).isCloseTo(believedS, within(1e-9));
     }
 
     private static double burstBytes(double bytesPerS) {

@@ -171,6 +171,7 @@ final class CheckpointKeeper implements AutoCloseable {
     private void run() {
         try {
             while (!closed) {
+                machine.setRepairing(damaged);
                 Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
             }
         } catch (InterruptedException | IOException | RuntimeException fault) {
@@ -212,6 +213,7 @@ final class CheckpointKeeper implements AutoCloseable {
     }
 
     private long scrub() throws IOException {
+        machine.saveIfSmaller();
         if (System.nanoTime() - nextScrubNanos < 0 || machine.owesCheckpoint()) {
             return IDLE_MS;
         }

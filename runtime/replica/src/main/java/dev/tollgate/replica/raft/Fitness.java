@@ -1,16 +1,24 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the lead from a replica that cannot commit, or whose files are damaged. Its heartbeats would otherwise keep the
- * others from electing a sound one. It touches no file, so a hung disk does not hold it up.
+ * Takes the lead from a replica that cannot commit, whose files are damaged, or that fails its {@link Checkup}. Its
+ * heartbeats would otherwise keep the others from electing a sound one. It touches no stored file, so a hung disk does not
+ * hold it up.
  */
 final class Fitness {
     private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
@@ -24,6 +32,14 @@ final class Fitness {
 
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TRANSFER_MS = 1500;
+
+    /** Each replica polls the others every five seconds, and at once when it gets worse. */
+    private static final long VITALS_LIFE_MS = 12_000;
+
+    /** Seldom enough that the poller does not slow down, which would delay an election. */
+    private static final long FOLLOWER_TELLS_EVERY_MS = 1500;
+
+    private record Heard(Vitals vitals, long atMs) {}
 
     /** Counts the looks for which an index has stood still short of its goal. */
     static final class Standstill {
@@ -41,13 +57,22 @@ final class Fitness {
     private final StatusPoller poller;
     private final Standstill disk = new Standstill();
     private final Standstill ledger = new Standstill();
+    private final Sensors sensors;
+    private final Runnable writeEntry;
+    private final Checkup checkup = new Checkup(Monotonic.millis());
+    private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    private volatile Vitals vitals = checkup.vitals();
+    private Vitals told = vitals;
+    private long toldAtMs = Monotonic.millis();
     private volatile @Nullable String stall;
     private volatile boolean damaged;
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
 
-    Fitness(LocalLog log, StatusPoller poller) {
+    Fitness(LocalLog log, StatusPoller poller, Sensors sensors, Runnable writeEntry) {
         this.log = log;
         this.poller = poller;
+        this.sensors = sensors;
+        this.writeEntry = writeEntry;
     }
 
     /** Why it can commit nothing, or null. */
@@ -60,6 +85,32 @@ final class Fitness {
         return stall == null && !damaged;
     }
 
+    Vitals vitals() {
+        return vitals;
+    }
+
+    /** Release 0.3.0 tells none. */
+    void heard(String other, @Nullable Vitals theirs) {
+        if (theirs == null) {
+            heard.remove(other);
+        } else {
+            heard.put(other, new Heard(theirs, Monotonic.millis()));
+        }
+    }
+
+    /** Empty if that replica has told none lately. */
+    Optional<Vitals> vitalsOf(String other) {
+        return Optional.ofNullable(heard.get(other))
+                .filter(last -> Monotonic.millis() - last.atMs < VITALS_LIFE_MS)
+                .map(Heard::vitals);
+    }
+
+    /** Whether another replica would make a better leader, and so should stand first. */
+    boolean defers(Members members) {
+        return !vitals.wantsLead()
+                && vitalsOfEach(members.others()).values().stream().anyMatch(Vitals::wantsLead);
+    }
+
     /** Returns the milliseconds until the next step. */
     long step(Members members, boolean filesAreDamaged) throws IOException {
         damaged = filesAreDamaged;
@@ -68,18 +119,63 @@ final class Fitness {
         stall = diskHangs
                 ? "its disk has synced nothing for " + DISK_LOOKS * LOOK_MS / 1000 + " s or more"
                 : ledgerHangs ? "it has applied nothing for " + LEDGER_LOOKS * LOOK_MS / 1000 + " s or more" : null;
-        if (!isFit() && log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
-            makeWay(members);
+        review(members);
+        if (log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
+            if (!isFit()) {
+                makeWay(members);
+            } else if (!vitals.ailments().isEmpty()) {
+                handOver(members);
+            }
         }
         return LOOK_MS;
+    }
+
+    private void review(Members members) {
+        long nowMs = Monotonic.millis();
+        Checkup.Reading reading = sensors.read(nowMs);
+        Collection<Vitals> others = vitalsOfEach(members.others()).values();
+        checkup.review(reading, others, nowMs);
+        if (!checkup.vitals().ailments().equals(vitals.ailments())) {
+            LOG.warn(
+                    "This replica's ailments are now {}: {}. The others have {}. See docs/runbook.md.",
+                    checkup.vitals().ailments(),
+                    reading,
+                    others);
+        }
+        vitals = checkup.vitals();
+        boolean hasNews = Checkup.isWorthComparing(reading) || !vitals.wantsLead() || !told.wantsLead();
+        if (hasNews && (log.leads() || nowMs - toldAtMs >= FOLLOWER_TELLS_EVERY_MS)) {
+            told = vitals;
+            toldAtMs = nowMs;
+            members.others().forEach(poller::poll);
+        }
+        // Only a write shows whether a disk is still slow, and an idle cell makes none.
+        if (log.leads() && (checkup.isSuspect() || others.stream().anyMatch(Vitals::slow))) {
+            writeEntry.run();
+        }
+    }
+
+    private void handOver(Members members) throws IOException {
+        String successor = checkup.successor(vitalsOfEach(currentVoters(members)), log::isMajority)
+                .orElse(null);
+        if (successor != null) {
+            transferredNanos = System.nanoTime();
+            checkup.handedOver();
+            log.transferLeadership(successor, TRANSFER_MS);
+            LOG.warn("Handing the lead to {}, because of {}.", successor, vitals.ailments());
+        }
+    }
+
+    private Map<String, Vitals> vitalsOfEach(List<String> others) {
+        Map<String, Vitals> known = new LinkedHashMap<>();
+        others.forEach(other -> vitalsOf(other).ifPresent(theirs -> known.put(other, theirs)));
+        return known;
     }
 
     /** Only for replicas that would do better. Where every disk is slow, elections would take what time there is. */
     private void makeWay(Members members) throws IOException {
         members.others().forEach(poller::poll);
-        List<String> fit = members.others().stream()
-                .filter(other -> log.voters().contains(other) && isCurrent(other))
-                .toList();
+        List<String> fit = currentVoters(members);
         String why = stall;
         if (why != null ? log.isMajority(Set.copyOf(fit)) : !fit.isEmpty()) {
             transferredNanos = System.nanoTime();
@@ -87,6 +183,14 @@ final class Fitness {
             log.transferLeadership(why != null ? null : fit.get(0), TRANSFER_MS);
             LOG.warn("Giving up the lead: {}.", why != null ? why : "one of its files is damaged");
         }
+    }
+
+    /** The preferred one is first, since the lead would go on to it anyway. */
+    private List<String> currentVoters(Members members) {
+        return members.others().stream()
+                .filter(other -> log.voters().contains(other) && isCurrent(other))
+                .sorted(Comparator.comparing(other -> !other.equals(members.preferred())))
+                .toList();
     }
 
     private boolean isCurrent(String other) {

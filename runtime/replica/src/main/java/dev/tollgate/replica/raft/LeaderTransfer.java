@@ -78,6 +78,10 @@ final class LeaderTransfer {
     private boolean keepsUp(PeerStatus status) {
         boolean sameProcess = status.incarnation() == incarnation;
         incarnation = status.incarnation();
-        return sameProcess && status.current() && status.last().index() >= committedWhenAsked;
+        Vitals vitals = status.details().vitals();
+        return sameProcess
+                && status.current()
+                && (vitals == null || vitals.wantsLead())
+                && status.last().index() >= committedWhenAsked;
     }
 }

@@ -1,8 +1,10 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.store.Lineup;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Starts;
 import dev.tollgate.replica.store.Starts.Start;
+import dev.tollgate.replica.store.StoredLineup;
 import dev.tollgate.replica.store.Terms;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
+     * @param vitals null from release 0.3.0
+     * @param lineup null in a cell that has never had standbys
      */
     record Details(
             boolean leads,
@@ -41,7 +45,9 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             @Nullable String founding,
             long origin,
             @Nullable Terms terms,
-            @Nullable List<Position> tailTerms) {}
+            @Nullable List<Position> tailTerms,
+            @Nullable Vitals vitals,
+            @Nullable StoredLineup lineup) {}
 
     /**
      * How far the restart rule lets it take part.
@@ -94,6 +100,16 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
     @Nullable
     Starts roster() {
         return details.starts == null ? null : new Starts(details.starts, details.joined, null, false);
+    }
+
+    @Nullable
+    Lineup lineup() {
+        return details.lineup == null ? null : details.lineup.lineup();
+    }
+
+    /** Whether it may be made a voter. */
+    boolean neverVoted() {
+        return details.lineup != null && details.lineup.neverVoted();
     }
 
     int voterCount() {

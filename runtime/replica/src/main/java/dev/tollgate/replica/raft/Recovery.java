@@ -7,6 +7,7 @@ import dev.tollgate.replica.raft.PeerStatus.Details;
 import dev.tollgate.replica.raft.RestartRule.Floor;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Founding;
+import dev.tollgate.replica.store.Lineup;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
  *   <li>Every other replica answers twice, from the same process.
  * </ul>
  *
+ * <p>In a cell with standbys, both go by the latest {@link Lineup} that any replica tells of. That is checked in
+ * testing/spin/standbys.
+ *
  * <p>The second way needs most folders to be sound, and a folder counts as sound only by its {@link Seal}. Either
  * way, records whose {@link Provenance} is in doubt count for nothing.
  */
@@ -43,8 +48,11 @@ final class Recovery {
     private static final long OVERRIDE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(7);
     private static final String OVERRIDE = " To go on without them, run: tollgate replica override";
 
-    /** Who must answer if no leader does. */
-    private record Awaited(Set<String> others, boolean witnesses) {}
+    /** Who must answer if no leader does, and how many may vote. */
+    private record Awaited(Set<String> others, boolean witnesses, int voters) {}
+
+    /** The entry that a leader will write next, and that leader's voters. */
+    private record NewEntry(Position position, Set<String> voters) {}
 
     private final long startedNanos = System.nanoTime();
     private final LocalLog log;
@@ -52,6 +60,7 @@ final class Recovery {
     private final Witnesses witnesses;
     private final StatusPoller poller;
     private final Roster roster;
+    private final LineupKeeper lineups;
     private final Founding founding;
     private final DataFolder data;
     private final Seal seal;
@@ -62,7 +71,7 @@ final class Recovery {
 
     private Map<String, PeerStatus> firstRound = Map.of();
     private long firstRoundNanos;
-    private @Nullable Position newEntry;
+    private @Nullable NewEntry newEntry;
     private volatile boolean founder;
     private volatile boolean lossAccepted;
     private volatile boolean stranger;
@@ -78,6 +87,7 @@ final class Recovery {
             Witnesses witnesses,
             StatusPoller poller,
             Roster roster,
+            LineupKeeper lineups,
             Founding founding,
             DataFolder data,
             Seal seal,
@@ -89,6 +99,7 @@ final class Recovery {
         this.witnesses = witnesses;
         this.poller = poller;
         this.roster = roster;
+        this.lineups = lineups;
         this.founding = founding;
         this.data = data;
         founder = Files.exists(data.founderMark());
@@ -136,13 +147,16 @@ final class Recovery {
         if (!rule.knowsFloor() && !stranger) {
             members.others().forEach(poller::poll);
             Map<String, PeerStatus> heard = heardSince(members, startedNanos);
-            Awaited awaited = awaited(members, heard);
+            Lineup lineup = latestLineup(members, heard);
+            Awaited awaited = awaited(members, lineup, heard);
+            explainSilence(awaited);
             heard.keySet().retainAll(awaited.others);
-            Floor floor = knowsEveryVoter(members, heard) && takeName(members, awaited, heard)
+            Floor floor = knowsEveryVoter(members, awaited, heard) && takeName(awaited, heard)
                     ? findFloor(members, awaited, counted(heard))
                     : null;
             if (floor != null && !stranger) {
                 if (roster.hasJoined()) {
+                    lineups.adopt(lineup);
                     learn(floor);
                 } else if (canBeFed(floor, heard.values())) {
                     // The floor is found again, from answers that have stored this.
@@ -161,14 +175,32 @@ final class Recovery {
         }
     }
 
+    /** A folder of another history may tell of any voters. A leader's lineup is stored, since it may not answer again. */
+    private @Nullable Lineup latestLineup(Members members, Map<String, PeerStatus> heard) throws IOException {
+        List<Lineup> told = new ArrayList<>();
+        Provenance provenance = provenance(members, heard, false);
+        for (PeerStatus status : withoutStrangers(heard, provenance).values()) {
+            Optional.ofNullable(status.lineup()).ifPresent(told::add);
+            if (status.leads()) {
+                lineups.adopt(status.lineup());
+            }
+        }
+        if (!provenance.isStranger(members.self())) {
+            Optional.ofNullable(lineups.latest()).ifPresent(told::add);
+        }
+        return told.stream().max(Lineup.ORDER).orElse(null);
+    }
+
     /**
      * An override at another replica holds for the processes that answered it, and for no later one: the replica
      * may have acknowledged records in between. It is not needed beside a leader.
      */
-    private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
-        Set<String> everyone = Set.copyOf(members.others());
+    private Awaited awaited(Members members, @Nullable Lineup lineup, Map<String, PeerStatus> heard) {
+        Set<String> everyone = new TreeSet<>(lineup == null ? members.planned() : lineup.names());
+        int voters = everyone.size();
+        everyone.remove(members.self());
         if (heard.values().stream().anyMatch(PeerStatus::leads)) {
-            return new Awaited(everyone, true);
+            return new Awaited(everyone, true, voters);
         }
         for (Map.Entry<String, PeerStatus> one : heard.entrySet()) {
             Map<String, Long> answered = one.getValue().details().readiness().goesOnWith();
@@ -176,10 +208,10 @@ final class Recovery {
                 Set<String> others = new HashSet<>(answered.keySet());
                 others.add(one.getKey());
                 others.remove(members.self());
-                return new Awaited(heard.keySet().equals(everyone) ? everyone : others, false);
+                return new Awaited(heard.keySet().containsAll(everyone) ? everyone : others, false, voters);
             }
         }
-        return new Awaited(everyone, true);
+        return new Awaited(everyone, true, voters);
     }
 
     /** If no replica has what a witness saw, no leader will come, and the right folders may yet be put back. */
@@ -207,9 +239,9 @@ final class Recovery {
     }
 
     /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
-    private boolean takeName(Members members, Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
+    private boolean takeName(Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
         boolean enough = heard.size() == awaited.others.size()
-                || (2 * heard.size() > members.size() && heard.values().stream().anyMatch(PeerStatus::leads));
+                || (2 * heard.size() > awaited.voters && heard.values().stream().anyMatch(PeerStatus::leads));
         if (enough && !roster.holdsName()) {
             roster.takeName();
         }
@@ -258,7 +290,7 @@ final class Recovery {
         owesOverride = stranger;
         if (!stranger) {
             roster.join();
-            Floor floor = highest(withoutStrangers(heard, provenance));
+            Floor floor = highest(withoutStrangers(heard, provenance).values());
             goesOnWith = heard.entrySet().stream()
                     .collect(toUnmodifiableMap(
                             Map.Entry::getKey, one -> one.getValue().incarnation()));
@@ -272,17 +304,17 @@ final class Recovery {
         boolean overridden = heard.values().stream()
                 .anyMatch(one -> one.details().readiness().acceptsLoss());
         Provenance provenance = provenance(members, heard, overridden);
-        String ahead = overridden ? null : provenance.inexplicable(members.size());
+        String ahead = overridden ? null : provenance.inexplicable(awaited.voters);
         if (ahead != null) {
             obstacle = "the folder of " + ahead + " has records of a term that most replicas have never heard of. If it"
                     + " is a wrong backup, or was missing at an override, empty it. If the other folders are old, it"
                     + " may hold acknowledged records." + OVERRIDE;
             return null;
         }
-        Collection<PeerStatus> ours = withoutStrangers(heard, provenance);
+        Map<String, PeerStatus> ours = withoutStrangers(heard, provenance);
         Floor floor = fromLeader(members, ours);
         if (floor == null && hasHeardEveryone(members, awaited, heard, overridden)) {
-            floor = highest(ours);
+            floor = highest(ours.values());
         }
         stranger = floor != null && provenance.isStranger(members.self());
         return floor;
@@ -301,34 +333,42 @@ final class Recovery {
         return log.term() > 0 && seal.holds();
     }
 
-    private static Collection<PeerStatus> withoutStrangers(Map<String, PeerStatus> heard, Provenance provenance) {
+    private static Map<String, PeerStatus> withoutStrangers(Map<String, PeerStatus> heard, Provenance provenance) {
         Map<String, PeerStatus> ours = new HashMap<>(heard);
         ours.keySet().removeIf(provenance::isStranger);
-        return ours.values();
+        return ours;
     }
 
-    private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
-        for (PeerStatus status : heard) {
+    private @Nullable Floor fromLeader(Members members, Map<String, PeerStatus> heard) {
+        for (PeerStatus status : heard.values()) {
             Details details = status.details();
-            boolean leadsAll = details.leads()
-                    && !details.votersAreChanging()
-                    && details.voters().size() == members.size();
-            if (leadsAll
-                    && status.last().term() == status.term()
-                    && (newEntry == null || status.term() > newEntry.term())) {
-                newEntry = new Position(status.term(), status.last().index() + 1);
+            Lineup lineup = status.lineup();
+            Set<String> voters = Set.copyOf(lineup == null ? members.planned() : lineup.voters());
+            boolean leadsAll =
+                    details.leads() && !details.votersAreChanging() && voters.equals(Set.copyOf(details.voters()));
+            if (leadsAll && status.last().term() == status.term() && isNews(status.term(), voters)) {
+                newEntry =
+                        new NewEntry(new Position(status.term(), status.last().index() + 1), voters);
             }
         }
-        Position entry = newEntry;
-        if (entry == null) {
+        if (newEntry == null) {
             return null;
         }
-        long holders = heard.stream()
-                .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
+        Position entry = newEntry.position;
+        int voters = newEntry.voters.size();
+        long holders = newEntry.voters.stream()
+                .map(heard::get)
+                .filter(status -> status != null
+                        && status.term() == entry.term()
+                        && status.last().reaches(entry))
                 .count();
-        return 2 * holders > members.size()
-                ? new Floor(Math.max(entry.term(), log.term()), entry, members.size())
-                : null;
+        return 2 * holders > voters ? new Floor(Math.max(entry.term(), log.term()), entry, voters) : null;
+    }
+
+    private boolean isNews(long term, Set<String> voters) {
+        return newEntry == null
+                || term > newEntry.position.term()
+                || (term == newEntry.position.term() && !voters.equals(newEntry.voters));
     }
 
     /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */
@@ -409,8 +449,9 @@ final class Recovery {
     }
 
     /** A file that lists three of five replicas would let this one miss what the other two hold. */
-    private boolean knowsEveryVoter(Members members, Map<String, PeerStatus> heard) {
+    private boolean knowsEveryVoter(Members members, Awaited awaited, Map<String, PeerStatus> heard) {
         TreeSet<String> unlisted = new TreeSet<>(log.voters());
+        unlisted.addAll(awaited.others);
         for (PeerStatus status : heard.values()) {
             unlisted.addAll(status.details().voters());
         }
@@ -425,20 +466,23 @@ final class Recovery {
     private Map<String, PeerStatus> heardSince(Members members, long nanos) {
         Map<String, PeerStatus> heard = new HashMap<>();
         for (String other : members.others()) {
-            StatusPoller.Poll poll = poller.latest(other);
-            if (poll == null || !poll.askedAfter(nanos)) {
-                continue;
-            }
-            PeerStatus status = poll.status();
-            if (status == null) {
-                obstacle = "it must hear from every other replica"
-                        + (members.size() > 3 ? ", or from a leader and two more" : "") + ", and " + other
-                        + " fails with: " + poll.fault();
-            } else if (status.details().callback().reached().isNoOther()) {
+            PeerStatus status = poller.statusSince(other, nanos);
+            if (status != null && status.details().callback().reached().isNoOther()) {
                 heard.put(other, status);
             }
         }
         return heard;
+    }
+
+    private void explainSilence(Awaited awaited) {
+        for (String other : awaited.others) {
+            StatusPoller.Poll poll = poller.latest(other);
+            if (poll != null && poll.askedAfter(startedNanos) && poll.status() == null) {
+                obstacle = "it must hear from every other replica"
+                        + (awaited.voters > 3 ? ", or from a leader and two more" : "") + ", and " + other
+                        + " fails with: " + poll.fault();
+            }
+        }
     }
 
     /** Its own term counts too: it may have voted in it. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Witnesses {
     /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
-    private static final long TERMS_PER_BLOCK = 100_000;
+    static final long TERMS_PER_BLOCK = 100_000;
 
     private record Sighting(String node, Position position, long stamp) {}
 

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -69,7 +71,7 @@ public final class Backup {
     /** Links keep the files alive during the slow copy. The log goes first, so that it reaches back to the checkpoint. */
     private static void freeze(DataFolder source, DataFolder frozen, int attempts) throws IOException {
         try {
-            link(
+            Folders.link(
                     Stream.of(
                                     source.identityFile(),
                                     source.foundingFile(),
@@ -79,15 +81,19 @@ public final class Backup {
                             .toList(),
                     frozen.root());
             List<Path> segments = Folders.list(source.log());
-            link(segments, frozen.log());
+            Folders.link(segments, frozen.log());
             if (!segments.equals(Folders.list(source.log()))) {
                 throw new NoSuchFileException(source.log().toString(), null, "the log kept moving on. Try again.");
             }
             Checkpoint latest = new Checkpoints(source).latest();
             if (latest != null) {
-                link(
+                Folders.link(
                         latest.files(),
                         frozen.checkpoints().resolve(latest.folder().getFileName()));
+                // Runs go first, since they are deleted once they are merged.
+                List<Path> shared = new ArrayList<>(latest.sharedFiles());
+                shared.sort(Comparator.comparing(HistoryFile::isRun).reversed());
+                Folders.link(shared, frozen.history());
             }
         } catch (NoSuchFileException movedOn) {
             if (attempts == 1) {
@@ -95,13 +101,6 @@ public final class Backup {
             }
             Folders.delete(frozen.root());
             freeze(source, frozen, attempts - 1);
-        }
-    }
-
-    private static void link(List<Path> files, Path folder) throws IOException {
-        Files.createDirectories(folder);
-        for (Path file : files) {
-            Files.createLink(folder.resolve(file.getFileName()), file);
         }
     }
 }

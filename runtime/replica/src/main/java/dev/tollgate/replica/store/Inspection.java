@@ -30,6 +30,7 @@ public final class Inspection {
         EventTables.loadLibrary(data.scratch());
         Inspection inspection = new Inspection(data, seal);
         long checkpointIndex = inspection.soundCheckpoint().index();
+        Files.deleteIfExists(data.fullCheckMark());
         inspection.checkLog(checkpointIndex);
         inspection.checkEnd(checkpointIndex);
         if (Files.exists(data.log())) {
@@ -42,13 +43,25 @@ public final class Inspection {
     private Position soundCheckpoint() throws IOException {
         for (Path folder : new Checkpoints(data).foldersNewestFirst()) {
             try {
-                Checkpoint.at(folder).verifyForOpening();
+                if (Files.exists(data.fullCheckMark())) {
+                    Checkpoint.at(folder).verify();
+                } else {
+                    Checkpoint.at(folder).verifyForOpening();
+                }
                 return Checkpoint.position(folder);
             } catch (DamagedFileException | NoSuchFileException fault) {
-                setAside(List.of(folder), fault.toString());
+                keepHistoryIn(setAside(List.of(folder), fault.toString()));
             }
         }
         return Position.NONE;
+    }
+
+    /** Shared files are deleted once no checkpoint names them, and what is set aside may be all that is left of a cell. */
+    private void keepHistoryIn(Path folder) throws IOException {
+        Path kept = folder.resolve(DataFolder.HISTORY);
+        if (Files.exists(data.history()) && !Files.exists(kept)) {
+            Folders.link(Folders.list(data.history()), kept);
+        }
     }
 
     /** The log that the checkpoint covers is only of use to followers, so damage there costs no record. */
@@ -109,11 +122,12 @@ public final class Inspection {
         return segments.stream().skip(from).map(Segment::file).toList();
     }
 
-    private void setAside(List<Path> paths, String why) throws IOException {
+    private Path setAside(List<Path> paths, String why) throws IOException {
         Path folder = unseal(why);
         for (Path path : paths) {
             Files.move(path, folder.resolve(path.getFileName()));
         }
+        return folder;
     }
 
     /** Returns the folder for what is damaged. */

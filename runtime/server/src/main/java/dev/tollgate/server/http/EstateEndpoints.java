@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
-import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -43,7 +44,8 @@ final class EstateEndpoints {
 
     List<Endpoint> endpoints() {
         return List.of(
-                new Endpoint("GET", "/v1/capacity", Authenticator.Access.ANY_TOKEN, 0, this::capacity),
+                new Endpoint("GET", "/v1/capacity", Authenticator.Access.ANY_TOKEN, 0, this::capacity)
+                        .taking("kind", "site", "tenant", "quotas", "limit", "cursor"),
                 new Endpoint("GET", "/v1/events", Authenticator.Access.EVENTS, 0, this::events)
                         .taking("cell", "after", "limit"),
                 new Endpoint("GET", "/v1/usage", Authenticator.Access.EVENTS, 0, this::usage)
@@ -56,7 +58,9 @@ final class EstateEndpoints {
     }
 
     private void capacity(HttpExchange exchange) {
-        exchange.respondWith(cluster.capacity(), Response::ok);
+        CapacityFilter filter = CapacityFilter.of(exchange);
+        exchange.respondWith(
+                cluster.capacity().thenApplyAsync(view -> filter.apply(view, cluster.estate())), Response::ok);
     }
 
     private void events(HttpExchange exchange) {
@@ -75,18 +79,27 @@ final class EstateEndpoints {
         if (!from.isBefore(to)) {
             throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
         }
-        List<Grouping> by = Stream.of(
+        List<Breakdown> by = Stream.of(
                         requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
-                .map(Grouping::named)
+                .map(Breakdown::named)
                 .distinct()
                 .toList();
+        String labelKey = Breakdown.labelKeyOf(by);
+        if (labelKey != null) {
+            Capability.LABEL_USAGE.requireFor(
+                    "by=label", cluster.estate().charter().featureLevel());
+        }
         int limit = (int) Math.min(exchange.count("limit", Limits.PAGE_USAGE_ROWS), Limits.PAGE_USAGE_ROWS);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0. Give 1 or more.");
         }
         String cursor = exchange.text("cursor");
         boolean paged = cursor != null || exchange.text("limit") != null;
-        var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
+        var range = new Envelope.EventRange(
+                0,
+                0,
+                new UsageRange(
+                        from, to, by.stream().map(Breakdown::grouping).toList(), paged ? limit : 0, cursor, labelKey));
         read(exchange, range);
     }
 
@@ -164,7 +177,9 @@ final class EstateEndpoints {
             return onceSpread(synced, deadline);
         }
         base.require(config.version());
-        return cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline)
+        return new NewParents(config.topology(), edited)
+                .check(cluster, synced, deadline)
+                .thenCompose(allowed -> cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline))
                 .thenCompose(answer -> answer instanceof Answer.Invalid
                         ? explain(answer, config.version(), edited, deadline)
                         : answer instanceof Answer.Synced made

@@ -25,6 +25,7 @@ final class Addressing {
     private final Map<Mismatch, Long> dropped = new ConcurrentHashMap<>();
     private final AtomicLong warnAgainAtMs = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean addressRequired;
+    private volatile boolean packs;
     private volatile @Nullable LocalReplica replica;
 
     Addressing(NodeConfig self, Sightings sightings, ToLongFunction<String> generationOfCell) {
@@ -44,6 +45,9 @@ final class Addressing {
         if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
             addressRequired = true;
         }
+        if (!packs && Capability.PACKED_MESSAGES.isIn(config.featureLevel())) {
+            packs = true;
+        }
         if (config.clusterId() != null && sightings.clusterId() == null) {
             sightings.joinCluster(config.clusterId());
         }
@@ -51,12 +55,15 @@ final class Addressing {
 
     Packet to(NodeConfig.Peer peer, Envelope envelope) {
         String cell = peer.cell();
-        return new Packet(
+        return packet(
                 peer.role() == NodeConfig.Role.REPLICA && cell != null
                         ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
                         : Recipient.atSite(cluster(), peer.name(), peer.site()),
-                self.name(),
                 envelope);
+    }
+
+    private Packet packet(Recipient to, Envelope envelope) {
+        return new Packet(new Packet.Header(to, self.name()), envelope, packs);
     }
 
     /** A node of release 0.3.0 gives no name to answer to. */
@@ -64,7 +71,7 @@ final class Addressing {
         Packet.Header header = asked.header();
         return header == null
                 ? new Packet(null, envelope)
-                : new Packet(Recipient.caller(cluster(), header.from()), self.name(), envelope);
+                : packet(Recipient.caller(cluster(), header.from()), envelope);
     }
 
     /** Tells the sender of a dropped packet to look elsewhere. Null if it could not read that, or has sent one itself. */

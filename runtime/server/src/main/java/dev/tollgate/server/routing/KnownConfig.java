@@ -18,6 +18,14 @@ final class KnownConfig {
     KnownConfig(Switchboard switchboard, ClusterConfig founding) {
         this.switchboard = switchboard;
         estate = new Estate(founding);
+        noteRestores();
+    }
+
+    /** Once a cluster's only cell is restored, no cell that this node knows of can tell it so. Its own file does. */
+    synchronized void foundedAnew(ClusterConfig founding) {
+        if (founding.owners().restores().size() > estate.restores().size()) {
+            use(founding);
+        }
     }
 
     Estate estate() {
@@ -26,6 +34,10 @@ final class KnownConfig {
 
     List<String> fencedCells() {
         return fencedCells.stream().sorted().toList();
+    }
+
+    boolean anyFenced() {
+        return !fencedCells.isEmpty();
     }
 
     boolean fenced(int cell) {
@@ -72,12 +84,24 @@ final class KnownConfig {
         ClusterConfig known = estate.charter();
         boolean replaces = estate == before && hasLastWord(from) && !config.equals(known);
         if (replaces || (config.version() > known.version() && !fenced(from))) {
-            switchboard.use(config);
-            estate = new Estate(config);
-            if (!config.topology().tenants().equals(known.topology().tenants())) {
-                switchboard.tenantsChanged();
-            }
+            use(config);
         }
+    }
+
+    private void use(ClusterConfig config) {
+        ClusterConfig known = estate.charter();
+        switchboard.use(config);
+        estate = new Estate(config);
+        noteRestores();
+        if (!config.topology().tenants().equals(known.topology().tenants())) {
+            switchboard.tenantsChanged();
+        }
+    }
+
+    private void noteRestores() {
+        Estate latest = estate;
+        latest.fencedByRestores()
+                .forEach(cell -> fencedCells.add(latest.cells().get(cell).name()));
     }
 
     private boolean hasLastWord(int cell) {

@@ -23,6 +23,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.AnsweredOnce;
 import dev.tollgate.simulation.invariants.DecisionsNeverChange;
+import dev.tollgate.simulation.invariants.GossipAddsUp;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansAgree;
@@ -52,6 +53,11 @@ class PlantedBugsTest {
     @Test
     void anOwnerThatIsToldOfTwiceTheReturn() {
         assertCaught(LoansAgree.class, inCounters(gossip -> gossip.asBorrower().returned(), 2));
+    }
+
+    @Test
+    void changesThatAreTakenForHeardOnceTheyAreSent() {
+        assertCaught(GossipAddsUp.class, PlantedBugs.confirmingAhead());
     }
 
     @Test

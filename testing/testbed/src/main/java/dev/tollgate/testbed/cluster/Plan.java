@@ -127,7 +127,7 @@ record Plan(
                 exposure,
                 added.joining(latest, answer),
                 firstPorts,
-                replicaSites);
+                replicaSites.joining(latest, answer));
     }
 
     Plan fencing(String cell) {
@@ -162,7 +162,6 @@ record Plan(
     }
 
     List<Member> members() {
-        return Member.of(
-                replicaSites.applyTo(latest), site -> agents, Member.spread(workers, founding), exposure != null);
+        return Member.of(latest, replicaSites, site -> agents, Member.spread(workers, founding), exposure != null);
     }
 }

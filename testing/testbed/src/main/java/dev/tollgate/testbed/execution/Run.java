@@ -4,15 +4,15 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.spare.Progress;
+import dev.tollgate.testbed.load.Deadlines;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.worker.Note;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One query on the workers. Only the driver's loop calls it, but any thread may cancel {@link #outcome}. */
@@ -28,32 +28,34 @@ final class Run {
     private final long startMs = Monotonic.millis();
     private final TraceLine line;
     private final Placement placement;
-    private final Supplier<Duration> lease;
+    private final Grant grant;
     private final WorkAssignment assignment;
     private final Receipts receipts;
     private final Scorecard scorecard;
+    private final Progress progress;
     private long deadlineMs;
     private int handsDone;
     private boolean ended;
     private @Nullable String symptom;
     private long symptomAtMs;
 
-    Run(TraceLine line, Placement placement, Supplier<Duration> lease, WorkAssignment assignment, Scorecard scorecard) {
+    Run(TraceLine line, Grant grant, WorkAssignment assignment, Scorecard scorecard) {
         this.line = line;
-        this.placement = placement;
-        this.lease = lease;
+        this.grant = grant;
+        placement = grant.placement();
         this.assignment = assignment;
         this.scorecard = scorecard;
+        progress = new Progress(placement, 0, 0);
         receipts = new Receipts(assignment.streams());
     }
 
     /**
-     * The running time on an idle estate. A query keeps to its reserved rates there too, so one that crosses a link
-     * takes at least its planned duration.
+     * The running time on an idle estate. A query keeps to its planned rates there too, so one that crosses a link
+     * takes at least as long as its data flows.
      */
-    static double idleS(TraceLine line, Placement placement) {
-        boolean crosses = placement.reserved().kbps().values().stream().anyMatch(kbps -> kbps > 0);
-        return crosses ? Math.max(line.runsS(), line.query().durationS()) : line.runsS();
+    private double idleS() {
+        boolean crosses = placement.needs(line.query()).kbps().values().stream().anyMatch(kbps -> kbps > 0);
+        return crosses ? Math.max(line.runsS(), assignment.streamingS()) : line.runsS();
     }
 
     void start() {
@@ -66,6 +68,13 @@ final class Run {
         deadlineMs = leaseEndMs();
         assignment.forEachJob(
                 key, (worker, job) -> worker.connection.send(new Note.Start(job, worker.onItsClock(deadlineMs))));
+    }
+
+    void pace(double speed) {
+        if (!ended && speed != progress.speed()) {
+            progress.setSpeed(speed, elapsedS());
+            assignment.hands().forEach(worker -> worker.connection.send(new Note.Pace(key, speed)));
+        }
     }
 
     /** Notices a lost worker, and passes a renewal on. */
@@ -83,13 +92,13 @@ final class Run {
         }
     }
 
-    void hear(Note.Progress progress) {
+    void hear(Note.Progress news) {
         Receipts.Fault fault = null;
-        if (progress instanceof Note.Sent sent) {
+        if (news instanceof Note.Sent sent) {
             fault = receipts.note(sent);
-        } else if (progress instanceof Note.Arrived arrived) {
+        } else if (news instanceof Note.Arrived arrived) {
             fault = receipts.note(arrived);
-        } else if (progress instanceof Note.Failed failed) {
+        } else if (news instanceof Note.Failed failed) {
             report(failed.why(), failed.why().equals(Note.Failed.BROKEN));
         } else {
             handsDone++;
@@ -98,17 +107,18 @@ final class Run {
             scorecard.fault(fault);
             report(fault.text, fault == Receipts.Fault.SHORT);
         } else if (handsDone == assignment.hands().size() && receipts.complete() && end(true)) {
-            scorecard.finished(elapsedS(), idleS(line, placement));
+            scorecard.finished(elapsedS(), idleS(), isOverdue());
             outcome.complete(Optional.of(actual()));
         }
     }
 
     /** The lease is lost, or the load is ending. */
-    void stop(boolean leaseLost) {
-        if (leaseLost) {
-            fail("the lease was lost");
+    void stop() {
+        String loss = grant.loss().get();
+        if (loss != null) {
+            fail(loss);
         } else if (end(false)) {
-            scorecard.stopped(elapsedS(), idleS(line, placement));
+            scorecard.stopped(elapsedS(), idleS(), isOverdue());
             outcome.cancel(false);
         }
     }
@@ -138,9 +148,19 @@ final class Run {
         ended = true;
         assignment.hands().forEach(worker -> worker.connection.send(new Note.Stop(key)));
         assignment.release();
-        double durationS = line.query().durationS();
-        scorecard.moved(placement, whole ? durationS : Math.min(durationS, elapsedS()), receipts);
+        double streamingS = assignment.streamingS();
+        scorecard.moved(
+                placement.needs(line.query()),
+                whole ? streamingS : Math.min(streamingS, progress.doneS(elapsedS())),
+                receipts);
         return true;
+    }
+
+    private boolean isOverdue() {
+        Placement.Deadline deadline = placement.deadline();
+        return deadline == null
+                ? elapsedS() > 1.1 * idleS() + 1
+                : grant.waitedS() + elapsedS() > Deadlines.allowedS(line, deadline.finishWithinS());
     }
 
     private boolean lostAWorker() {
@@ -148,7 +168,7 @@ final class Run {
     }
 
     private long leaseEndMs() {
-        return Monotonic.millis() + lease.get().toMillis();
+        return Monotonic.millis() + grant.lease().get().toMillis();
     }
 
     private double elapsedS() {
@@ -158,7 +178,7 @@ final class Run {
     private Actual actual() {
         var inputs = line.query().inputs();
         return new Actual(
-                inputs.stream().mapToDouble(Input::gb).sum(),
+                assignment.gbMoved(inputs.stream().mapToDouble(Input::gb).sum()),
                 inputs.stream().mapToDouble(Input::cores).sum() * line.runsS());
     }
 }

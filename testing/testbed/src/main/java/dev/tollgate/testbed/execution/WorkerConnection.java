@@ -36,6 +36,10 @@ final class WorkerConnection {
         return heardAtMs > Monotonic.millis() - FRESH_MS;
     }
 
+    long millicores() {
+        return millicores;
+    }
+
     long freeMillicores() {
         return millicores - bookedMillicores;
     }

@@ -58,7 +58,7 @@ final class WorkerPool {
         return there.get(ThreadLocalRandom.current().nextInt(there.size()));
     }
 
-    private List<WorkerConnection> at(String site) {
+    List<WorkerConnection> at(String site) {
         List<WorkerConnection> usable = hands.values().stream()
                 .filter(member -> member.site.equals(site) && member.usable())
                 .toList();

@@ -33,6 +33,9 @@ record AdviceFindings(
     Advice advice(
             List<Chosen> chosen, List<Copy> spared, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
+        if (today.summary.timeliness() != null) {
+            notes.add("Queries have deadlines, so one that gives up or ends late counts as refused, not as admitted.");
+        }
         List<Copy> unsized = Copying.unsized(catalog);
         boolean afresh = unsized.size() == catalog.copies().size();
         if (!unsized.isEmpty()) {
@@ -52,7 +55,7 @@ record AdviceFindings(
         } else if (afresh ? loss(predicted) >= loss(today) : isWorse(predicted, today)) {
             notes.add("The gain did not hold on traffic that the copies were not chosen for. Use a longer trace.");
         }
-        long refusals = predicted.summary.queries() - predicted.summary.admitted();
+        long refusals = predicted.summary.missed();
         if (refusals > 0 && refusals < ENOUGH_REFUSALS) {
             notes.add(
                     "The predicted refusals rest on only " + refusals + " queries. A longer trace would firm them up.");

@@ -7,8 +7,10 @@ import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.Replay;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstCatalog the catalog before any edit, from which the trace is taken to have its allowed sites
  * @param maxWaitS if given, every query waits so long for room
  * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
+ * @param deadline if given, every query must finish within so many times its planned time
  */
 public record ReportScenario(
         Topology topology,
@@ -37,37 +40,42 @@ public record ReportScenario(
         @Nullable Catalog catalog,
         @Nullable Catalog firstCatalog,
         @Nullable Double maxWaitS,
-        double leastWaitS) {
+        double leastWaitS,
+        @Nullable Double deadline) {
     /** A max_wait_s of 0 would stand for the tenant's default. */
     private static final double NO_WAIT_S = 0.001;
 
     private static final String GUARANTEED = "guaranteed_cores";
     private static final List<String> SHARED_BY_OTHERS =
-            List.of("max_cores", "max_gbps", "max_daily_usd", "max_monthly_usd", GUARANTEED);
+            List.of("max_cores", "max_gbps", "max_running", "max_daily_usd", "max_monthly_usd", GUARANTEED);
 
     public static ReportScenario of(Topology topology, ReplayOptions options) {
-        return new ReportScenario(topology, options, null, null, null, 0);
+        return new ReportScenario(topology, options, null, null, null, 0, null);
     }
 
     public ReportScenario withTopology(Topology other) {
-        return new ReportScenario(other, options, catalog, firstCatalog, maxWaitS, leastWaitS);
+        return new ReportScenario(other, options, catalog, firstCatalog, maxWaitS, leastWaitS, deadline);
     }
 
     public ReportScenario withOptions(ReplayOptions other) {
-        return new ReportScenario(topology, other, catalog, firstCatalog, maxWaitS, leastWaitS);
+        return new ReportScenario(topology, other, catalog, firstCatalog, maxWaitS, leastWaitS, deadline);
     }
 
     public ReportScenario withCatalog(Catalog other) {
         return new ReportScenario(
-                topology, options, other, firstCatalog == null ? other : firstCatalog, maxWaitS, leastWaitS);
+                topology, options, other, firstCatalog == null ? other : firstCatalog, maxWaitS, leastWaitS, deadline);
     }
 
     public ReportScenario withMaxWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, firstCatalog, seconds, leastWaitS);
+        return new ReportScenario(topology, options, catalog, firstCatalog, seconds, leastWaitS, deadline);
+    }
+
+    public ReportScenario withDeadline(double times) {
+        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, leastWaitS, times);
     }
 
     ReportScenario withLeastWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, seconds);
+        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, seconds, deadline);
     }
 
     public ReportScenario withServers(String name, int servers) {
@@ -90,7 +98,14 @@ public record ReportScenario(
 
     /** Sets one field of a tenant's limits, by its name in the topology. */
     public ReportScenario withLimit(String tenant, String field, double value) {
-        return withLimits(tenant, field, limits -> limits.put(field, value));
+        return withLimits(tenant, field, limits -> {
+            // A count such as max_running must be written without a point.
+            if (value == (long) value) {
+                limits.put(field, (long) value);
+            } else {
+                limits.put(field, value);
+            }
+        });
     }
 
     ReportScenario withGuarantee(String tenant, String site, double cores) {
@@ -112,12 +127,20 @@ public record ReportScenario(
                 .count();
     }
 
+    public boolean hasDeadlines(List<TraceLine> trace) {
+        Estate estate = Estate.of(topology);
+        return deadline != null
+                || trace.stream()
+                        .map(TraceLine::query)
+                        .anyMatch(query -> estate.rulesOf(query.tenant()).finishWithinS(query) != null);
+    }
+
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
         Estate estate = Estate.of(topology);
         double endS = trace.get(trace.size() - 1).atS();
-        Replay.refuseDeadlines(trace, estate);
         Iterable<TraceLine> lines = () -> trace.stream()
                 .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
+                .map(this::withItsDeadline)
                 .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
                 .iterator();
         return Replay.run(catalog == null ? topology : Copying.lessFeeds(topology, catalog), lines, options, observer);
@@ -127,14 +150,27 @@ public record ReportScenario(
         return firstCatalog == null ? line : Copying.withoutRulesOf(line, firstCatalog);
     }
 
+    private TraceLine withItsDeadline(TraceLine line) {
+        Query query = line.query();
+        return deadline == null
+                ? line
+                : line.withQuery(
+                        query.withFinishWithinS(Math.min(Query.MAX_FINISH_WITHIN_S, deadline * query.durationS())));
+    }
+
+    /** No wait outlasts a deadline. */
     private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
-        double ownS = rules.maxWaitS(line.query());
+        double ownS = rules.longestWaitS(line.query());
         double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
-        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS)));
+        if (waitS == ownS) {
+            return line;
+        }
+        Query patient = line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS));
+        return rules.longestWaitS(patient) == ownS ? line : line.withQuery(patient);
     }
 
     private ReportScenario withLimits(String tenant, String field, Consumer<ObjectNode> edit) {
-        TenantLimit old = Estate.of(topology).rulesOf(tenant);
+        TenantLimit old = new TenantTree(topology).of(tenant).levels().get(0);
         ObjectNode fields = Json.STRICT.valueToTree(old);
         List<TenantLimit> limits = new ArrayList<>(topology.tenants());
         int place = limits.indexOf(old);

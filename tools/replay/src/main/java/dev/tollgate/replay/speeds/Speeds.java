@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.world.Scheduler;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ public final class Speeds {
     private final Sharing sharing;
     private final Map<String, Needs> reservations = new HashMap<>();
     private final Map<String, Run> byId = new HashMap<>();
+    private final GuaranteeUse guarantees;
     private long started;
     private boolean roundIsDue;
 
@@ -28,6 +30,7 @@ public final class Speeds {
         this.estate = estate;
         this.scheduler = scheduler;
         this.sharing = sharing;
+        guarantees = new GuaranteeUse(estate, sharing);
     }
 
     public boolean isIdle() {
@@ -41,7 +44,13 @@ public final class Speeds {
         sharing.reserve(amounts);
     }
 
+    /** Counts an admission against its tenant's guarantees, until it is released. */
+    public void drawGuarantees(Query query, Placement placement) {
+        guarantees.draw(query, placement);
+    }
+
     public void release(String id) {
+        guarantees.release(id);
         stop(id);
         sharing.release(requireNonNull(reservations.remove(id)));
     }
