@@ -214,6 +214,10 @@ end:
     do
     :: d_step { MAY_STAND(_pid) && MAX(term[_pid], floorTerm[_pid]) < TERMS && _pid < CANDIDATES -> stand(_pid) }
     :: d_step { restarts < RESTARTS -> restarts++; start(_pid); skip }
+#ifdef TERM_FILE_LOST
+    /* As TermFile.java restores it. The log is whole, so this does not count as damage. */
+    :: d_step { restarts < RESTARTS -> restarts++; term[_pid] = LAST(log[_pid]); voted[_pid] = false; start(_pid); skip }
+#endif
     :: atomic {
         _pid < LOSERS && losses < LOSSES && term[_pid] > 0 && MAY_LOSE(_pid) ->
 #ifdef EMPTY_ONLY

@@ -8,6 +8,7 @@ import dev.tollgate.model.QueryList;
 import dev.tollgate.replica.activity.QueryLister;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Errors;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -48,7 +49,7 @@ final class Inquiries implements AutoCloseable {
     /** While this replica leads, it has the leader look for problems. */
     void start() {
         Future<?> unused = timer.scheduleWithFixedDelay(
-                () -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {}),
+                Errors.logged(() -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {})),
                 LOOK_EVERY_MS,
                 LOOK_EVERY_MS,
                 TimeUnit.MILLISECONDS);

@@ -12,6 +12,7 @@ import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.Threads;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -24,12 +25,19 @@ final class LeaderThread implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderThread.class);
     private static final Answer NOT_LEADING = new Answer.Unavailable("This replica does not lead its cell.");
     private static final Answer OVERLOADED = new Answer.Overloaded("The cell's leader has too many requests waiting.");
+    private static final Answer FAILED =
+            new Answer.Invalid("", "The cell's leader fails on this request. Its log has the cause.");
     /** A cell that has had a leader for less than this, since this replica started, may have come back on old disks. */
     private static final long COLD_MICROS = 5_000_000;
 
     private static final long NO_EPOCH = -1;
     private static final long MAX_SLEEP_MICROS = 100_000;
     private static final long REOPEN_PAUSE_MICROS = 20_000;
+
+    /** So many faults, each soon after the last, show that a new epoch is no cure. */
+    private static final int MOST_FAULTS = 3;
+
+    private static final long FAULT_MEMORY_MICROS = 30_000_000;
 
     /**
      * Several times what a turn plans, so that a queue forms where the leader sees it, and no query waits here only to
@@ -60,6 +68,8 @@ final class LeaderThread implements AutoCloseable {
     private volatile Set<String> shedTenants = Set.of();
     private long lastEpoch = NO_EPOCH;
     private long reopenAtMicros;
+    private int faults;
+    private long faultAtMicros;
     private boolean everLed;
     private long leaderlessAtMicros;
     private @Nullable Leader leader;
@@ -144,9 +154,18 @@ final class LeaderThread implements AutoCloseable {
             return turn();
         } catch (RuntimeException fault) {
             LOG.error("The leader failed, and starts again in a new epoch.", fault);
+            faults = recentFaults() + 1;
+            faultAtMicros = nowMicros();
+            if (faults >= MOST_FAULTS) {
+                consensus.leaderKeepsFailing();
+            }
             resign();
             return reopenAtMicros;
         }
+    }
+
+    private int recentFaults() {
+        return nowMicros() - faultAtMicros < FAULT_MEMORY_MICROS ? faults : 0;
     }
 
     /** Returns when the next turn is due. */
@@ -191,13 +210,31 @@ final class LeaderThread implements AutoCloseable {
 
     /** Each input is dated after it is taken, so that nothing seems to have arrived earlier than it did. */
     private long serve(Leader serving) {
-        Consumer<Inbox.Call> ask = call -> serving.request(call.request(), call.reply(), nowMicros());
+        Consumer<Inbox.Call> ask = call -> ask(serving, call);
         inbox.messages.take(OTHERS_PER_TURN, message -> serving.receive(message, nowMicros()));
         inbox.others.take(OTHERS_PER_TURN, ask);
         inbox.takeQueries(QUERIES_PER_TURN, ask);
         long due = serving.advance(nowMicros(), System.currentTimeMillis());
         shedTenants = serving.overloadedTenants();
         return due;
+    }
+
+    /** A request whose handler throws has left the inbox, and the leader may or may not hold its reply. */
+    private void ask(Leader serving, Inbox.Call call) {
+        AtomicBoolean answered = new AtomicBoolean();
+        Consumer<Answer> caller = call.reply();
+        Consumer<Answer> reply = answer -> {
+            if (!answered.getAndSet(true)) {
+                caller.accept(answer);
+            }
+        };
+        try {
+            serving.request(call.request(), reply, nowMicros());
+        } catch (RuntimeException fault) {
+            // Each try ends an epoch, so in the end the caller gets an answer that nobody tries again.
+            reply.accept(recentFaults() + 1 < MOST_FAULTS ? Answer.RESIGNED : FAILED);
+            throw fault;
+        }
     }
 
     private void resign() {

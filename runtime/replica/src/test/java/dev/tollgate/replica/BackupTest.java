@@ -1,13 +1,16 @@
 package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.replica.store.Backup;
+import dev.tollgate.replica.store.CatchUpOrder;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +25,52 @@ class BackupTest {
             Backup.take(DataFolder.existing(cell.folder(0)), backup);
 
             assertThat(Files.getPosixFilePermissions(backup)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        }
+    }
+
+    @Test
+    void aReplicaThatHasYetToBeRefilledIsNotBackedUp(@TempDir Path root) throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("q", 1);
+            cell.awaitAgreement();
+            cell.stop(1, 2);
+            cell.empty(1);
+            cell.start(1);
+
+            assertThatThrownBy(() -> Backup.take(DataFolder.existing(cell.folder(1)), root.resolve("monday")))
+                    .hasMessageContaining("has not caught up");
+            assertThat(root.resolve("monday")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aSealedReplicaIsBackedUpOnlyOnceItHasWhatItsCellHasAcknowledged(@TempDir Path root) throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.setCut(2, true);
+            cell.admit("missed", 1);
+            DataFolder data = DataFolder.existing(cell.folder(2));
+
+            assertThatThrownBy(() -> CatchUpOrder.give(data, Duration.ofSeconds(2)))
+                    .hasMessageContaining("has not caught up");
+
+            cell.setCut(2, false);
+            CatchUpOrder.give(data, Duration.ofMinutes(1));
+            assertThat(cell.get(2).find("missed0")).isNotNull();
+        }
+    }
+
+    @Test
+    void damageInTheOpenSegmentFailsABackup(@TempDir Path root) throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("q", 3);
+            cell.awaitAgreement();
+            cell.stopAll();
+            DamageTest.flipBit(cell.openSegment(1), 20);
+
+            assertThatThrownBy(() -> Backup.take(DataFolder.existing(cell.folder(1)), root.resolve("backups/monday")))
+                    .hasMessageContaining("is damaged");
+            assertThat(root.resolve("backups")).isEmptyDirectory();
         }
     }
 }

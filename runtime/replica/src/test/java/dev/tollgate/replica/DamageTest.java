@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Request;
 import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
@@ -77,6 +78,22 @@ class DamageTest {
             TestCell.awaitTrue(
                     () -> !rotten.file().toFile().exists() && !cell.get(0).isDamaged());
             cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    @Test
+    void aRunningReplicaRepairsItsOpenSegment() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("q", 3);
+            cell.awaitAgreement();
+
+            flipBit(cell.openSegment(1), 20);
+
+            TestCell.awaitTrue(() ->
+                    cell.segments(1).stream().allMatch(segment -> segment.first() > 0) && latest(cell, 1) != null);
+            cell.awaitAgreement();
+            cell.stop(1);
+            Backup.take(DataFolder.existing(cell.folder(1)), root.resolve("backup"));
         }
     }
 
@@ -157,7 +174,7 @@ class DamageTest {
                 .orElseThrow();
     }
 
-    private static void flipBit(Path file, long offset) {
+    static void flipBit(Path file, long offset) {
         try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
             bytes.seek(offset);
             int old = bytes.read();

@@ -3,13 +3,18 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Starts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,5 +105,59 @@ class FiveReplicasTest {
 
             TestCell.awaitTrue(() -> cell.get(restarted).obstacle() == null);
         }
+    }
+
+    @Test
+    void whileAGrowthWaitsForTheFifthTheVotersRestartAsInACellOfThree() throws IOException {
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            cell.admit("a", 3);
+            cell.awaitAgreement();
+            cell.stop(0, 1, 2);
+            cell.listAll();
+
+            cell.start(0, 1, 2, 3);
+            awaitReady(cell, 0, 1, 2);
+            cell.stop(2);
+            cell.empty(2);
+            cell.start(2);
+            awaitReady(cell, 2);
+
+            cell.assertKeeps(cell.admitted());
+            cell.start(4);
+            cell.awaitAgreement();
+        }
+    }
+
+    /** Such a newcomer may hold a vote or a change of voters that a founder has forgotten. */
+    @Test
+    void newcomersThatJoinedAndWentAreAwaitedOnlyIfNobodyLeads() throws IOException {
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 0).foundedWith(3)) {
+            cell.start(0, 1, 2);
+            cell.admit("a", 3);
+            cell.awaitAgreement();
+            cell.stop(2);
+            DataFolder data = DataFolder.existing(cell.folder(2));
+            Starts before = Starts.read(data);
+            Map<String, Starts.Start> joined = new HashMap<>(before.joined());
+            joined.putAll(Map.of("r3", new Starts.Start(1, 3), "r4", new Starts.Start(1, 5)));
+            new Starts(joined, joined, before.ofFolder(), false).write(data);
+            cell.listAll();
+
+            cell.start(2);
+            awaitReady(cell, 2);
+
+            cell.stopAll();
+            cell.start(0, 1, 2);
+            cell.awaitObstacle(2, "must hear from");
+            cell.assertNobodyLeads();
+            cell.start(3, 4);
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    private static void awaitReady(TestCell cell, int... replicas) {
+        TestCell.awaitTrue(() ->
+                IntStream.of(replicas).allMatch(replica -> cell.get(replica).obstacle() == null));
     }
 }

@@ -8,6 +8,7 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+import dev.tollgate.placement.Policy;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.RaftTuning;
@@ -68,6 +69,7 @@ public final class TestCell implements AutoCloseable {
     private final Set<Integer> founders = new HashSet<>();
     final Map<Integer, NodeConfig.Security> security = new HashMap<>();
     final Map<Integer, RaftTuning> ownTuning = new HashMap<>();
+    final Map<Integer, Policy> ownPolicy = new HashMap<>();
 
     /** What an agent tells each replica that starts. */
     Position witnessed;
@@ -201,7 +203,7 @@ public final class TestCell implements AutoCloseable {
             Replica started = Replica.start(
                     config(replica),
                     ticket(replica),
-                    FirstCopy.POLICY,
+                    ownPolicy.getOrDefault(replica, FirstCopy.POLICY),
                     agents,
                     ownTuning.getOrDefault(replica, tuning));
             if (witnessed != null) {

@@ -33,8 +33,8 @@ final class Standby {
     void probeFrom(int site) {
         List<Site> sites = cluster.estate().topology().sites();
         vertx.setTimer(ROUND_MS / sites.size(), timer -> {
-            switchboard.sendToSite(sites.get(site % sites.size()).name(), probe);
             probeFrom((site + 1) % sites.size());
+            switchboard.sendToSite(sites.get(site % sites.size()).name(), probe);
         });
     }
 }

@@ -50,7 +50,7 @@ public final class Watched<T> implements AutoCloseable {
             throw new InvalidInputException(
                     "security", "cannot be used: " + fault.getMessage() + " (in " + files + ")");
         }
-        polling = POLLER.scheduleWithFixedDelay(this::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+        polling = POLLER.scheduleWithFixedDelay(Errors.logged(this::poll), POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
     }
 
     public T get() {

@@ -57,7 +57,7 @@ final class JitWarmup implements Watcher {
     static void start(NodeConfig.Role role, Policy policy) {
         Thread thread = new Thread(() -> rehearse(role, policy), "rehearsal");
         thread.setDaemon(true);
-        thread.setUncaughtExceptionHandler((dead, cause) -> LOG.warn("The rehearsal failed.", cause));
+        thread.setUncaughtExceptionHandler((dead, cause) -> LOG.warn("The rehearsal failed: {}", cause.toString()));
         thread.start();
     }
 

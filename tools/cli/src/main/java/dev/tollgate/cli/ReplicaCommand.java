@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.replica.store.Backup;
+import dev.tollgate.replica.store.CatchUpOrder;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;
 import java.io.IOException;
@@ -21,9 +22,17 @@ final class ReplicaCommand {
                     Path dataDir,
             @Option(names = "--to", required = true, paramLabel = "DIR", description = "A folder that does not exist.")
                     Path target)
-            throws IOException {
-        Backup.take(DataFolder.existing(dataDir), target);
-        System.out.println("Saved " + dataDir + " as " + target + ".");
+            throws IOException, InterruptedException {
+        DataFolder data = DataFolder.existing(dataDir);
+        boolean runs = data.isClaimed();
+        if (runs) {
+            CatchUpOrder.give(data, PATIENCE);
+        }
+        Backup.take(data, target);
+        System.out.println("Saved " + dataDir + " as " + target + "."
+                + (runs
+                        ? ""
+                        : " Its replica is not running, so the copy lacks whatever was decided since it stopped."));
         return 0;
     }
 

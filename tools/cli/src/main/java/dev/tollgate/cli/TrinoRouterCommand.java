@@ -27,6 +27,7 @@ final class TrinoRouterCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        FatalErrors.exitOnAny();
         RouterConfig config = Documents.read(file, RouterConfig.class);
         Path folder = file.toAbsolutePath().resolveSibling("");
         Path catalogFile = folder.resolve(config.catalog());

@@ -13,6 +13,7 @@ import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Errors;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
@@ -142,6 +143,7 @@ public final class Consensus implements AutoCloseable {
                 .thenComposeAsync(this::submitPieces, proposer)
                 .whenComplete((reply, fault) -> {
                     if (fault != null || !reply.isSuccess()) {
+                        Errors.reportIfFatal(fault);
                         LOG.debug("A proposal failed.", fault != null ? fault : reply.getException());
                         listener.lost(batch.epoch());
                     }
@@ -183,6 +185,11 @@ public final class Consensus implements AutoCloseable {
     public boolean elected() {
         DivisionInfo info = engine.log.division().getInfo();
         return info.isLeader() && (engine.participant.witnesses.satisfied() || !info.isLeaderReady());
+    }
+
+    /** Has this replica make way for one that is fit to lead, and not be handed the lead for a while. */
+    public void leaderKeepsFailing() {
+        engine.participant.fitness.leaderKeepsFailing();
     }
 
     public @Nullable String leader() {

@@ -10,6 +10,7 @@ import dev.tollgate.replica.store.Founding;
 import dev.tollgate.replica.store.Inspection;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Seal;
+import dev.tollgate.replica.store.TermFile;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Tls;
 import java.io.Closeable;
@@ -116,6 +117,7 @@ final class Engine implements Closeable {
     /** {@code onStranger} is run, on a thread of its own, if its records must be set aside. */
     void start(Runnable onStranger) throws IOException {
         server.start();
+        SafeTermStorage.install(log.division(), new TermFile(participant.data), listener::failed);
         keeper.start();
         CheckQuorum checkQuorum = new CheckQuorum(log);
         watcher.execute(() -> repeat(() -> maintain(onStranger)));
@@ -152,7 +154,7 @@ final class Engine implements Closeable {
     private void repeat(Chore chore) {
         try {
             Future<?> unused = watcher.schedule(() -> repeat(chore), chore.step(), TimeUnit.MILLISECONDS);
-        } catch (IOException | RuntimeException fault) {
+        } catch (IOException | RuntimeException | Error fault) {
             if (!closed) {
                 listener.failed(fault);
             }

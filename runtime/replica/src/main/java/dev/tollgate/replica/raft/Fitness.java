@@ -24,6 +24,7 @@ final class Fitness {
 
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TRANSFER_MS = 1500;
+    private static final long DISTRUST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** Counts the looks for which an index has stood still short of its goal. */
     static final class Standstill {
@@ -43,6 +44,7 @@ final class Fitness {
     private final Standstill ledger = new Standstill();
     private volatile @Nullable String stall;
     private volatile boolean damaged;
+    private volatile long distrustedUntilNanos = System.nanoTime();
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
 
     Fitness(LocalLog log, StatusPoller poller) {
@@ -57,7 +59,11 @@ final class Fitness {
     }
 
     boolean isFit() {
-        return stall == null && !damaged;
+        return stall == null && !damaged && System.nanoTime() - distrustedUntilNanos >= 0;
+    }
+
+    void leaderKeepsFailing() {
+        distrustedUntilNanos = System.nanoTime() + DISTRUST_NANOS;
     }
 
     /** Returns the milliseconds until the next step. */
@@ -85,7 +91,9 @@ final class Fitness {
             transferredNanos = System.nanoTime();
             // One that is only damaged may stand, and would be elected again.
             log.transferLeadership(why != null ? null : fit.get(0), TRANSFER_MS);
-            LOG.warn("Giving up the lead: {}.", why != null ? why : "one of its files is damaged");
+            LOG.warn(
+                    "Giving up the lead: {}.",
+                    why != null ? why : damaged ? "one of its files is damaged" : "it keeps failing");
         }
     }
 

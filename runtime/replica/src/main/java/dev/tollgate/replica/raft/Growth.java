@@ -1,6 +1,7 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.transport.Errors;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +135,7 @@ final class Growth {
     }
 
     private static void report(RaftClientReply reply, Throwable fault) {
+        Errors.reportIfFatal(fault);
         if (fault == null && reply.isSuccess()) {
             LOG.info("The cell has grown.");
         } else {

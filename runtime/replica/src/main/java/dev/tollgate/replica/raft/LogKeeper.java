@@ -1,6 +1,7 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.DamagedFileException;
+import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Scrub;
 import dev.tollgate.replica.store.Segment;
 import java.io.IOException;
@@ -35,16 +36,35 @@ final class LogKeeper {
     /** Returns the milliseconds until the next step. */
     long step() throws IOException {
         Segment found = damaged;
-        if (found != null) {
+        if (found != null && found.isOpen()) {
+            close(found);
+        } else if (found != null) {
             repair(found);
         } else if (log.takeUnreadable()) {
             damaged = scrub.lastDamagedInLog();
         } else if (System.nanoTime() - nextScrubNanos >= 0) {
             long began = System.nanoTime();
-            damaged = scrub.stepInLog(log.committedIndex());
+            Segment closed = scrub.stepInLog(log.committedIndex());
+            damaged = closed != null ? closed : damagedOpenSegment();
             nextScrubNanos = began + TimeUnit.MILLISECONDS.toNanos(Math.max(LEAST_REST_MS, Scrub.restMs(began)));
         }
         return STEP_MS;
+    }
+
+    private @Nullable Segment damagedOpenSegment() throws IOException {
+        long index = Math.min(log.committedIndex(), log.syncedIndex());
+        // A checkpoint that is being installed counts as synced, though the log lacks its entries.
+        return index > log.checkpointed().index() ? scrub.damagedOpenSegment(index) : null;
+    }
+
+    /** Ratis purges only closed segments. It has no call to close one, but does so at the first entry of a new term. */
+    private void close(Segment open) throws IOException {
+        Position first = log.at(open.first());
+        if (first == null || log.applied().term() > first.term()) {
+            damaged = scrub.lastDamagedInLog();
+        } else {
+            log.saveTerm(first.term() + 1);
+        }
     }
 
     private void repair(Segment segment) throws IOException {

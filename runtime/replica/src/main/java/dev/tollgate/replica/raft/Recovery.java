@@ -9,6 +9,7 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Founding;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
+import dev.tollgate.replica.store.Starts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * Finds the restart rule's floor after a start, in either of two ways. Both are checked in testing/spin/restart.
  *
  * <ul>
- *   <li>A majority of the cell, without this replica, takes an entry that a leader wrote after this start. No candidate
+ *   <li>A majority of the voters, without this replica, takes an entry that a leader wrote after this start. No candidate
  *       that holds a forgotten vote can then win, since its log lacks that entry.
  *   <li>Every other replica answers twice, from the same process.
  * </ul>
@@ -45,6 +47,14 @@ final class Recovery {
 
     /** Who must answer if no leader does. */
     private record Awaited(Set<String> others, boolean witnesses) {}
+
+    /** An entry that a leader had yet to write after this start, and its voters then. */
+    private record NewEntry(Position position, List<String> voters) {
+        boolean isOutdatedBy(PeerStatus leader) {
+            return leader.term() > position.term()
+                    || (leader.term() == position.term() && leader.voterCount() > voters.size());
+        }
+    }
 
     private final long startedNanos = System.nanoTime();
     private final LocalLog log;
@@ -62,7 +72,7 @@ final class Recovery {
 
     private Map<String, PeerStatus> firstRound = Map.of();
     private long firstRoundNanos;
-    private @Nullable Position newEntry;
+    private @Nullable NewEntry newEntry;
     private volatile boolean founder;
     private volatile boolean lossAccepted;
     private volatile boolean stranger;
@@ -166,7 +176,8 @@ final class Recovery {
      * may have acknowledged records in between. It is not needed beside a leader.
      */
     private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
-        Set<String> everyone = Set.copyOf(members.others());
+        Set<String> everyone = new HashSet<>(members.others());
+        everyone.removeAll(absentNewcomers(members, heard.values()));
         if (heard.values().stream().anyMatch(PeerStatus::leads)) {
             return new Awaited(everyone, true);
         }
@@ -180,6 +191,34 @@ final class Recovery {
             }
         }
         return new Awaited(everyone, true);
+    }
+
+    /**
+     * Those that a growth has listed, but that do not answer and have never taken part. A newcomer joins only once every
+     * other replica has stored that it does. So one that no voter knows of holds no vote or record.
+     */
+    private Set<String> absentNewcomers(Members members, Collection<PeerStatus> heard) {
+        // An empty log takes all that are listed for voters.
+        Set<String> voters = new HashSet<>(log.last().equals(Position.NONE) ? List.of() : log.voters());
+        Set<String> joined = new HashSet<>(roster.saved().joined().keySet());
+        for (PeerStatus status : heard) {
+            Starts theirs = status.roster();
+            joined.addAll(theirs == null ? members.all() : theirs.joined().keySet());
+            if (!status.last().equals(Position.NONE)) {
+                voters.addAll(status.details().voters());
+            }
+        }
+        if (!voters.contains(members.self())) {
+            return Set.of();
+        }
+        return members.others().stream()
+                .filter(other -> !voters.contains(other) && !joined.contains(other) && hasFailedToAnswer(other))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean hasFailedToAnswer(String other) {
+        StatusPoller.Poll poll = poller.latest(other);
+        return poll != null && poll.status() == null;
     }
 
     /** If no replica has what a witness saw, no leader will come, and the right folders may yet be put back. */
@@ -209,7 +248,9 @@ final class Recovery {
     /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
     private boolean takeName(Members members, Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
         boolean enough = heard.size() == awaited.others.size()
-                || (2 * heard.size() > members.size() && heard.values().stream().anyMatch(PeerStatus::leads));
+                || heard.values().stream()
+                        .anyMatch(one -> leadsThisVoter(one, members)
+                                && isMajority(heard.keySet(), one.details().voters()));
         if (enough && !roster.holdsName()) {
             roster.takeName();
         }
@@ -258,7 +299,7 @@ final class Recovery {
         owesOverride = stranger;
         if (!stranger) {
             roster.join();
-            Floor floor = highest(withoutStrangers(heard, provenance));
+            Floor floor = highest(withoutStrangers(heard, provenance).values());
             goesOnWith = heard.entrySet().stream()
                     .collect(toUnmodifiableMap(
                             Map.Entry::getKey, one -> one.getValue().incarnation()));
@@ -279,10 +320,10 @@ final class Recovery {
                     + " may hold acknowledged records." + OVERRIDE;
             return null;
         }
-        Collection<PeerStatus> ours = withoutStrangers(heard, provenance);
+        Map<String, PeerStatus> ours = withoutStrangers(heard, provenance);
         Floor floor = fromLeader(members, ours);
         if (floor == null && hasHeardEveryone(members, awaited, heard, overridden)) {
-            floor = highest(ours);
+            floor = highest(ours.values());
         }
         stranger = floor != null && provenance.isStranger(members.self());
         return floor;
@@ -301,34 +342,45 @@ final class Recovery {
         return log.term() > 0 && seal.holds();
     }
 
-    private static Collection<PeerStatus> withoutStrangers(Map<String, PeerStatus> heard, Provenance provenance) {
+    private static Map<String, PeerStatus> withoutStrangers(Map<String, PeerStatus> heard, Provenance provenance) {
         Map<String, PeerStatus> ours = new HashMap<>(heard);
         ours.keySet().removeIf(provenance::isStranger);
-        return ours.values();
+        return ours;
     }
 
-    private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
-        for (PeerStatus status : heard) {
-            Details details = status.details();
-            boolean leadsAll = details.leads()
-                    && !details.votersAreChanging()
-                    && details.voters().size() == members.size();
-            if (leadsAll
+    private @Nullable Floor fromLeader(Members members, Map<String, PeerStatus> heard) {
+        for (PeerStatus status : heard.values()) {
+            if (leadsThisVoter(status, members)
                     && status.last().term() == status.term()
-                    && (newEntry == null || status.term() > newEntry.term())) {
-                newEntry = new Position(status.term(), status.last().index() + 1);
+                    && (newEntry == null || newEntry.isOutdatedBy(status))) {
+                newEntry = new NewEntry(
+                        new Position(status.term(), status.last().index() + 1),
+                        status.details().voters());
             }
         }
-        Position entry = newEntry;
-        if (entry == null) {
+        if (newEntry == null) {
             return null;
         }
-        long holders = heard.stream()
-                .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
-                .count();
-        return 2 * holders > members.size()
-                ? new Floor(Math.max(entry.term(), log.term()), entry, members.size())
+        Position entry = newEntry.position;
+        Map<String, PeerStatus> holders = new HashMap<>(heard);
+        holders.values()
+                .removeIf(status ->
+                        status.term() != entry.term() || !status.last().reaches(entry));
+        return isMajority(holders.keySet(), newEntry.voters)
+                ? new Floor(Math.max(entry.term(), log.term()), entry, newEntry.voters.size())
                 : null;
+    }
+
+    /** While a growth waits, the leader has fewer voters than the files list. */
+    private static boolean leadsThisVoter(PeerStatus status, Members members) {
+        Details details = status.details();
+        return details.leads()
+                && !details.votersAreChanging()
+                && details.voters().contains(members.self());
+    }
+
+    private static boolean isMajority(Set<String> replicas, List<String> voters) {
+        return 2 * voters.stream().filter(replicas::contains).count() > voters.size();
     }
 
     /** Two rounds must meet the same processes. Otherwise a record could move between disks and be missed on each. */

@@ -1,6 +1,7 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Errors;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.Map;
@@ -123,6 +124,7 @@ final class StatusPoller implements AutoCloseable {
             reached.put(name, status.incarnation());
             latest.put(name, new Poll(askedNanos, System.nanoTime(), status, null, false));
         } catch (IOException | RuntimeException fault) {
+            Errors.reportIfFatal(fault);
             Status.Code code = Status.fromThrowable(fault).getCode();
             String why = describe(fault);
             Poll before = latest.put(

@@ -2,16 +2,15 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,7 @@ final class StoredVoters {
             // The log is whole, and its first entry names the voters.
             Files.deleteIfExists(file);
         } else if (voters != null) {
-            try (OutputStream out = new AtomicFileOutputStream(file.toFile())) {
-                entry(voters).writeTo(out);
-            }
+            Folders.replace(file, draft -> Files.write(draft, entry(voters).toByteArray()));
         }
     }
 

@@ -8,7 +8,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -20,17 +19,19 @@ public final class Backup {
 
     private Backup() {}
 
-    /** The target must not exist. It appears only when it is whole, checked and synced. */
+    /** The target must not exist. It appears only when it is checked and synced, and holds all that the replica had. */
     public static void take(DataFolder source, Path target) throws IOException {
         Path whole = target.toAbsolutePath().normalize();
         if (Files.exists(whole) || whole.startsWith(source.root())) {
             throw new IOException(target + " exists already, or is inside the data folder. Name a new folder.");
         }
-        String unique = UUID.randomUUID().toString();
-        DataFolder frozen = new DataFolder(source.scratch().resolve("backup-" + unique), source.identity());
-        Path draft = whole.resolveSibling(whole.getFileName() + ".partial-" + unique);
-        try {
+        try (BackupLock lock = new BackupLock(source, whole)) {
+            DataFolder frozen = new DataFolder(lock.links, source.identity());
+            Path draft = lock.draft;
+            long syncedBefore = syncedIndex(source);
             freeze(source, frozen, ATTEMPTS);
+            // A new leader may have replaced the last entries meanwhile.
+            long synced = Math.min(syncedBefore, syncedIndex(source));
             Files.createDirectories(requireNonNull(draft.getParent()));
             // It will hold every tenant's queries.
             Files.createDirectory(
@@ -42,10 +43,28 @@ public final class Backup {
             DataFolder copy = new DataFolder(draft, source.identity());
             Files.createFile(copy.backupMark());
             verify(copy, source.scratch());
+            requireEntry(copy, synced, source);
             Folders.publish(draft, whole);
-        } finally {
-            Folders.delete(frozen.root());
-            Folders.delete(draft);
+        }
+    }
+
+    private static long syncedIndex(DataFolder source) throws IOException {
+        return Seal.peek(source)
+                .orElseThrow(() -> new IOException(source.root()
+                        + " is not sealed: it is new, a copy or damaged, and its replica has not caught up since. Nothing was"
+                        + " saved. Back up a replica that is ready."));
+    }
+
+    /** A bad record in the open segment looks like a write under way. Only the seal knows what had been synced. */
+    private static void requireEntry(DataFolder copy, long index, DataFolder source) throws IOException {
+        Checkpoint latest = new Checkpoints(copy).latest();
+        long end = (latest == null ? Position.NONE : latest.position()).index();
+        for (Segment segment : Segment.in(copy.log())) {
+            end = Math.max(end, segment.isOpen() ? segment.lastSound().index() : segment.last());
+        }
+        if (end < index) {
+            throw new IOException("The log in " + source.root() + " is damaged: it ends at entry " + end
+                    + ", and was synced up to " + index + ". Nothing was saved. Back up another replica.");
         }
     }
 

@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -71,13 +72,14 @@ public record DataFolder(Path root, Identity identity) {
     /** Files there without the mark mean a downgrade, so the mark is made before any other, and never deleted. */
     private void emptyScratch() throws IOException {
         for (Path entry : Folders.list(Files.createDirectories(scratch()))) {
-            if (!entry.equals(startsKeptMark())) {
+            if (!entry.equals(startsKeptMark()) && !entry.equals(catchUpOrders())) {
                 Folders.delete(entry);
             }
         }
         Files.write(startsKeptMark(), new byte[0]);
         Folders.sync(scratch());
         Folders.sync(root);
+        Files.createDirectories(catchUpOrders());
     }
 
     private void checkOrLabel() throws IOException {
@@ -95,6 +97,24 @@ public record DataFolder(Path root, Identity identity) {
 
     private Path lockFile() {
         return root.resolve("lock");
+    }
+
+    /** Whether a replica runs on it. */
+    public boolean isClaimed() throws IOException {
+        try {
+            return Folders.isLocked(lockFile());
+        } catch (NoSuchFileException neverUsed) {
+            return false;
+        }
+    }
+
+    Path backupLockFile() {
+        return root.resolve("backup.lock");
+    }
+
+    /** It is in the scratch folder, so it is gone while an earlier release runs, which takes no such order. */
+    Path catchUpOrders() {
+        return scratch().resolve("catch-up");
     }
 
     Path sealFile() {

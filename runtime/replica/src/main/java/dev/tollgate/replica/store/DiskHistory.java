@@ -253,7 +253,7 @@ public final class DiskHistory implements History, AutoCloseable {
     private <T> T guarded(Access<T> access) {
         try {
             return access.on(copy.tables);
-        } catch (RocksDBException | IOException | RuntimeException | OutOfMemoryError fault) {
+        } catch (RocksDBException | IOException | RuntimeException | Error fault) {
             usable = false;
             onFault.accept(fault);
             throw new IllegalStateException("The history has failed.", fault);

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -62,10 +64,26 @@ public final class Folders {
     }
 
     /** Gives a file new content, in one step that survives a power loss. */
-    static void replace(Path file, CheckedConsumer<Path, IOException> writer) throws IOException {
+    public static void replace(Path file, CheckedConsumer<Path, IOException> writer) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         Files.deleteIfExists(draft);
         writer.accept(draft);
         publish(draft, file);
+    }
+
+    static boolean isLocked(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+        } catch (OverlappingFileLockException byThisProcess) {
+            return true;
+        }
+    }
+
+    /** Returns once another process has deleted the file, or the time is up. */
+    static void awaitDeletion(Path file, Duration patience) throws InterruptedException {
+        long start = System.nanoTime();
+        while (Files.exists(file) && System.nanoTime() - start < patience.toNanos()) {
+            Thread.sleep(50);
+        }
     }
 }

@@ -29,9 +29,11 @@ public final class Inspection {
     public static @Nullable Path of(DataFolder data, Seal seal) throws IOException {
         EventTables.loadLibrary(data.scratch());
         Inspection inspection = new Inspection(data, seal);
-        long checkpointIndex = inspection.soundCheckpoint().index();
-        inspection.checkLog(checkpointIndex);
-        inspection.checkEnd(checkpointIndex);
+        Position checkpoint = inspection.soundCheckpoint();
+        inspection.checkLog(checkpoint.index());
+        inspection.checkEnd(checkpoint.index());
+        new TermFile(data)
+                .restore(Math.max(checkpoint.term(), inspection.lastLogged().term()));
         if (Files.exists(data.log())) {
             // Ratis counts all that it finds as synced, though a killed process may have left it in the page cache.
             Folders.syncAll(data.log());
@@ -94,6 +96,15 @@ public final class Inspection {
         } else if (tail.torn()) {
             seal.foundTornTail();
         }
+    }
+
+    private Position lastLogged() throws IOException {
+        List<Segment> segments = Segment.in(data.log());
+        Position last = Position.NONE;
+        for (int at = segments.size() - 1; at >= 0 && last.equals(Position.NONE); at--) {
+            last = segments.get(at).lastSound();
+        }
+        return last;
     }
 
     private static @Nullable String damageOf(Segment segment) throws IOException {

@@ -1,13 +1,11 @@
 package dev.tollgate.replica.store;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,14 +20,11 @@ public final class OperatorOverride {
     public static void order(DataFolder data, Duration patience) throws IOException, InterruptedException {
         Path order = data.overrideFile();
         Path draft = order.resolveSibling(order.getFileName() + ".draft");
-        long start = System.nanoTime();
         boolean unheard;
         try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE);
                 FileLock held = channel.lock()) {
             Files.move(draft, order, StandardCopyOption.ATOMIC_MOVE);
-            while (Files.exists(order) && System.nanoTime() - start < patience.toNanos()) {
-                Thread.sleep(50);
-            }
+            Folders.awaitDeletion(order, patience);
         } finally {
             unheard = Files.deleteIfExists(order);
         }
@@ -41,19 +36,11 @@ public final class OperatorOverride {
 
     /** Whether there is an order, which is then used up. One whose command was interrupted or killed is no order. */
     public static boolean take(DataFolder data) throws IOException {
-        try (FileChannel channel = FileChannel.open(data.overrideFile(), READ)) {
-            boolean awaited = isLocked(channel);
+        try {
+            boolean awaited = Folders.isLocked(data.overrideFile());
             return Files.deleteIfExists(data.overrideFile()) && awaited;
         } catch (NoSuchFileException none) {
             return false;
-        }
-    }
-
-    private static boolean isLocked(FileChannel channel) throws IOException {
-        try {
-            return channel.tryLock(0, Long.MAX_VALUE, true) == null;
-        } catch (OverlappingFileLockException byThisProcess) {
-            return true;
         }
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -88,9 +89,21 @@ public final class Scrub {
                 .orElse(null);
     }
 
+    /** Returns the open segment if it lacks an entry up to that one, which must be synced and committed. */
+    public @Nullable Segment damagedOpenSegment(long index) throws IOException {
+        return Segment.in(data.log()).stream()
+                .reduce((earlier, later) -> later)
+                .filter(last -> last.isOpen() && fails(last, () -> last.verifyThrough(index)))
+                .orElse(null);
+    }
+
     private static boolean isDamaged(Segment segment) {
+        return fails(segment, segment::verify);
+    }
+
+    private static boolean fails(Segment segment, CheckedRunnable<IOException> check) {
         try {
-            segment.verify();
+            check.run();
             return false;
         } catch (IOException fault) {
             boolean damaged = fault instanceof DamagedFileException && Files.exists(segment.file());

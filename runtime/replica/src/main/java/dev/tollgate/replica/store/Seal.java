@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The evidence that a folder holds all that its replica has acknowledged. A replica seals its folder once it has caught
@@ -26,6 +28,7 @@ import java.util.UUID;
 public final class Seal implements Closeable {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long UNKNOWN_BOOT = 0;
+    private static final int LOOKS = 20;
 
     private final DataFolder data;
     private final RandomAccessFile file;
@@ -67,13 +70,35 @@ public final class Seal implements Closeable {
     }
 
     private static SealText checked(DataFolder data) throws IOException {
-        SealText found = SealText.parse(Files.readAllBytes(data.sealFile()));
-        if (found == null || found.pinned() != pinned(data, data.sealFile(), found.pin())) {
+        SealText found = original(data);
+        if (found == null) {
             // A copy may be of another cell, whose processes must not displace this one's.
             data.remove(data.startsFile());
             return SealText.NONE;
         }
-        return found.folders() == folders(data) && !Files.exists(data.backupMark()) ? found : found.in(State.NONE);
+        return fitsLog(data, found) ? found : found.in(State.NONE);
+    }
+
+    /** Null if the seal is damaged, or a copy. */
+    private static @Nullable SealText original(DataFolder data) throws IOException {
+        SealText found = SealText.parse(Files.readAllBytes(data.sealFile()));
+        return found != null && found.pinned() == pinned(data, data.sealFile(), found.pin()) ? found : null;
+    }
+
+    private static boolean fitsLog(DataFolder data, SealText text) throws IOException {
+        return text.folders() == folders(data) && !Files.exists(data.backupMark());
+    }
+
+    /** How far the log is synced, or empty unless the seal is whole. It changes nothing, so any process may call it. */
+    static OptionalLong peek(DataFolder data) throws IOException {
+        // The replica may be writing the seal, or moving it to the other pin.
+        for (int look = 0; look < LOOKS && Files.exists(data.sealFile()); look++) {
+            SealText found = original(data);
+            if (found != null && found.state() == State.WHOLE && fitsLog(data, found)) {
+                return OptionalLong.of(found.syncedIndex());
+            }
+        }
+        return OptionalLong.empty();
     }
 
     public boolean holds() {

@@ -1,13 +1,17 @@
 package dev.tollgate.replica.store;
 
-import java.io.FileNotFoundException;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,16 +60,31 @@ public record Segment(Path file, long first, long last) {
         }
     }
 
+    /** Checks an open one, even while it is written, up to an entry that was synced before this call. */
+    void verifyThrough(long syncedIndex) throws IOException {
+        long end = Math.max(first - 1, lastSound().index());
+        if (end < syncedIndex) {
+            throw new DamagedFileException(file, "it ends at entry " + end + ", and was synced up to " + syncedIndex);
+        }
+    }
+
+    /** The last entry before any bad record, or {@link Position#NONE}. */
+    Position lastSound() throws IOException {
+        AtomicReference<Position> end = new AtomicReference<>(Position.NONE);
+        try {
+            read(entry -> end.set(new Position(entry.getTerm(), entry.getIndex())));
+        } catch (DamagedFileException badRecord) {
+            // Ratis ends the log there.
+        }
+        return requireNonNull(end.get());
+    }
+
     /** What Ratis will keep of an open segment, and whether anything but padding follows that. */
     record Tail(long lastIndex, boolean torn) {}
 
     /** Nothing may be writing it. */
     Tail tail() throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        if (bytes.length == 0) {
-            // Ratis would delete it as it read its name.
-            return new Tail(first - 1, false);
-        }
         AtomicLong last = new AtomicLong(first - 1);
         AtomicLong used = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
         try {
@@ -82,6 +101,10 @@ public record Segment(Path file, long first, long last) {
     }
 
     private long read(Consumer<LogEntryProto> reader) throws IOException {
+        if (Files.size(file) == 0) {
+            // Ratis would delete an open one as it read its name.
+            return 0;
+        }
         try {
             return LogSegment.readSegmentFile(
                     file.toFile(),
@@ -90,8 +113,8 @@ public record Segment(Path file, long first, long last) {
                     CorruptionPolicy.EXCEPTION,
                     null,
                     reader);
-        } catch (FileNotFoundException cannotOpen) {
-            throw cannotOpen;
+        } catch (FileSystemException | ClosedByInterruptException unread) {
+            throw unread;
         } catch (IOException | RuntimeException fault) {
             throw new DamagedFileException(file, fault);
         }

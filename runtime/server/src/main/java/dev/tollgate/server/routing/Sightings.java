@@ -6,6 +6,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Errors;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -65,8 +66,8 @@ public final class Sightings implements AutoCloseable {
         } catch (IOException fault) {
             warn(fault);
         }
-        Future<?> unused =
-                writer.scheduleWithFixedDelay(this::sync, SYNC_EVERY_MS, SYNC_EVERY_MS, TimeUnit.MILLISECONDS);
+        Future<?> unused = writer.scheduleWithFixedDelay(
+                Errors.logged(this::sync), SYNC_EVERY_MS, SYNC_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     /**
@@ -118,7 +119,7 @@ public final class Sightings implements AutoCloseable {
     private void writeSoon() {
         if (!due.getAndSet(true)) {
             long pauseNanos = writtenNanos + LEAST_PAUSE_NANOS - System.nanoTime();
-            Future<?> unused = writer.schedule(this::write, pauseNanos, TimeUnit.NANOSECONDS);
+            Future<?> unused = writer.schedule(Errors.logged(this::write), pauseNanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Errors;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,7 +197,8 @@ public final class UsageIndex implements AutoCloseable {
 
     private synchronized void schedule(BooleanSupplier caughtUp, long delayMs) {
         if (!closed) {
-            var unused = thread.schedule(() -> schedule(caughtUp, step(caughtUp)), delayMs, TimeUnit.MILLISECONDS);
+            var unused = thread.schedule(
+                    Errors.logged(() -> schedule(caughtUp, step(caughtUp))), delayMs, TimeUnit.MILLISECONDS);
         }
     }
 
