@@ -1,0 +1,35 @@
+"""What the Kubernetes manifests ask of the cluster. It only reads them, and needs jq.
+
+selinux (RV1): a replica's pod has no SELinux level, so each new pod relabels its volume, which unseals the folder.
+baseline (KN37): a relay's pod adds a capability that the `baseline` Pod Security Standard forbids.
+CONTROL=1 makes the relay's folder `immutable`.
+"""
+
+import json
+import subprocess
+
+from rig.api import mesh
+from rig.verdict import CONTROL, Verdict, main, need
+from rig.workspace import Workspace
+
+
+def case(policy: str) -> Verdict:
+    folder = {"name": "d", "site": "a", "path": "/data", "tenants": ["*"], "immutable": CONTROL}
+    hosts = {"sites": {"a": [f"a-{n}.tollgate.svc" for n in range(3)]}, "reroutes": False}
+    with Workspace() as work:
+        files = {"topology": mesh({"a": "r"}), "hosts": hosts, "expose": {"folders": [folder]}}
+        options = [f"--{name}={work.save(f'{name}.json', content)}" for name, content in files.items()]
+        work.tollgate("configure", *options, "--out", work.folder / "kit")
+        items = json.loads(subprocess.check_output(["deploy/kubernetes/render", work.folder / "kit", "tollgate:1"]))[
+            "items"
+        ]
+    pods = {one["metadata"]["name"]: one["spec"] for one in items if one["kind"] == "StatefulSet"}
+    if policy == "selinux":
+        replicas = need([name for name, spec in pods.items() if spec.get("volumeClaimTemplates")], "pods with volumes")
+        unlabelled = [name for name in replicas if "seLinuxOptions" not in json.dumps(pods[name])]
+        return not unlabelled, f"these pods have a volume and no SELinux level: {unlabelled}"
+    forbidden = [name for name, spec in pods.items() if '"LEASE"' in json.dumps(spec)]
+    return not forbidden, f"these pods add CAP_LEASE: {forbidden}"
+
+
+main(case)
