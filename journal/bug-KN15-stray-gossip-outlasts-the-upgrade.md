@@ -1,0 +1,13 @@
+# KN15. Damage from 0.3.0's stray gossip outlasts the upgrade
+
+Status: open
+
+A loan's counter that stray gossip raised under 0.3.0 stays raised. A sound cell that it stopped stays stopped, and must be fenced, if another cell was fenced since, or if it took a checkpoint while stopped and has had eight elections.
+
+**Found by** a model's reading of the journal, the manual and parts of the code.
+
+**Cause.** Nothing tells the raised counter from a true return. It is the rest of [W1](bug-W1-stray-gossip.md).
+
+**Right.** The sound cell serves again, and the loan's two books are reconciled or their mismatch is reported. No fix was tried.
+
+**No expected failure.** It needs a cluster of 0.3.0 that stray gossip has hit. That was not tried.

@@ -1,0 +1,13 @@
+# KN40. A Trino statement that failed while no router ran keeps its lease
+
+Status: open
+
+While no router runs, a statement fails to start. The next router has another `authority`, or another `url` for its first cluster. The lease is never released, and holds its room for 4.25 hours.
+
+**Found by** a model's reading of the journal, the manual and parts of the code.
+
+**Cause.** A router knows its own leases by a tag that is made of those two. It is the rest of [NEW61](bug-NEW61-trino-restart-strands-leases.md).
+
+**Right.** The next router releases it. No fix was tried.
+
+**Expected failure.** `NextRouterTest.aRouterWithANewAuthorityReleasesAStatementThatNeverStarted` reproduces it with a fake Trino and a fake Tollgate. It was not run on real processes.

@@ -1,0 +1,13 @@
+# KN43. Stalled relay reads that resume together pass a link's bound
+
+Status: open
+
+Reads through a relay stall one after another, and resume together. Their bursts add up, past the link's bound of 0.2 s.
+
+**Found by** a model's reading of the journal, the manual and parts of the code.
+
+**Cause.** Each stalled read may leave bytes that are already paced in the sender's socket.
+
+**Right.** The bound holds. No fix was tried.
+
+**No expected failure.** It needs a measurement of the bytes on a link over tenths of a second. That was not tried.

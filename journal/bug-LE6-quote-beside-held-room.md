@@ -1,0 +1,13 @@
+# LE6. Beside held room, the quote of a query that may wait is wrong
+
+Status: open
+
+Room is held for a large waiter of value 1. The quote of a query of value 5 with `max_wait_s` is `no_capacity`, and the query is admitted 0.1 s later.
+
+**Found by** a tester that was a model, on real processes.
+
+**Cause.** `QueryHandler` sets a quote's wait to 0, and `Holds` lends that room only to queries that may wait. It is the rest of [AD16](bug-AD16-quote-beside-held-room.md).
+
+**Right.** The quote and the decision agree. No fix was tried.
+
+**Expected failure.** `testing/bugs/run --scripts LE6` shows it.

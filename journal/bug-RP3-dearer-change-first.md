@@ -1,0 +1,13 @@
+# RP3. The report ranks a dearer change first, for the same gain
+
+Status: open
+
+For the CSV example of docs/import.md, the first advice adds five servers and $3.56. The second adds four and nothing, for the same gain.
+
+**Found by** a tester that was a model.
+
+**Cause.** `Remedies.best` sorts by the gain alone.
+
+**Right.** A tie is broken by cost. No fix was tried.
+
+**Expected failure.** `testing/bugs/run --scripts RP3`. That script has not yet been seen to show it in its present form.
