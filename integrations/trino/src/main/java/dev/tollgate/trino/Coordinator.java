@@ -3,11 +3,23 @@ package dev.tollgate.trino;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the router needs of a Trino cluster. */
 interface Coordinator {
-    /** One of its queries. The trace token is empty if it has none, and only then is its SQL given. */
-    record Listed(String queryId, String user, String traceToken, String state, Duration age, String sql) {
+    /**
+     * One of its queries. The trace token is empty if it has none, and only then is its SQL given.
+     *
+     * @param maxRunTime its session's own limit, or null if it has the cluster's
+     */
+    record Listed(
+            String queryId,
+            String user,
+            String traceToken,
+            String state,
+            Duration age,
+            String sql,
+            @Nullable String maxRunTime) {
         boolean ended() {
             return state.equals("FINISHED") || state.equals("FAILED");
         }
@@ -40,6 +52,6 @@ interface Coordinator {
     /** Whether Tollgate's rules there deny that table or view, or any table behind it. */
     CompletableFuture<Boolean> deniesReading(String name);
 
-    /** Runs a query that needs nothing but a worker. Fails if that has not ended in a minute. */
-    CompletableFuture<?> runTrivialQuery();
+    /** Its {@code query.max-run-time}, by a query that needs nothing but a worker. Fails if that has not ended in a minute. */
+    CompletableFuture<String> maxRunTime();
 }

@@ -14,20 +14,32 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
         return passing(sites, site -> watches.apply(site).rules.require(residency));
     }
 
-    /** One must show the user's queries. One with no workers is left out, unless all are so. */
-    CompletableFuture<List<String>> among(List<String> sites, Statement statement, StatementNames names) {
+    /** One must show the user's queries, and end this one in time. One with no workers is left out, unless all are so. */
+    CompletableFuture<List<String>> among(
+            List<String> sites, Statement statement, StatementNames names, SessionProperties session, RunLimit limit) {
         List<String> manned = sites.stream()
                 .filter(site -> !watches.apply(site).workers.missing())
                 .toList();
         return passing(manned.isEmpty() ? sites : manned, site -> {
             SiteWatch watch = watches.apply(site);
             List<CompletableFuture<?>> checks = new ArrayList<>(List.of(watch.sight.require(statement.user())));
+            checks.add(endsInTime(watch, session, limit));
             if (statement.seesThroughViews()
                     && !manned.isEmpty()
                     && !residency.everythingAt().contains(site)) {
                 names.tables().forEach(name -> checks.add(avoidDenial(watch.coordinator, name)));
             }
             return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
+        });
+    }
+
+    private static CompletableFuture<?> endsInTime(SiteWatch watch, SessionProperties session, RunLimit limit) {
+        String own = session.get(RunLimit.PROPERTY);
+        return (own == null ? watch.workers.maxRunTime() : CompletableFuture.completedFuture(own)).thenAccept(time -> {
+            String objection = limit.objectionTo(time);
+            if (objection != null) {
+                throw new RoutingRefusal(objection);
+            }
         });
     }
 

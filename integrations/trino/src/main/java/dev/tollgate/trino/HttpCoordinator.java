@@ -9,11 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +27,6 @@ final class HttpCoordinator implements Coordinator {
     /** 409 and 410 say that it has ended. */
     private static final Set<Integer> KILLED = Set.of(202, 409, 410);
 
-    private static final Pattern TIME = Pattern.compile("(\\d+(?:\\.\\d+)?)([a-z]+)");
-    private static final Map<String, Double> UNIT_MS =
-            Map.of("ns", 1e-6, "us", 1e-3, "ms", 1.0, "s", 1e3, "m", 60e3, "h", 3600e3, "d", 86_400e3);
     private static final Duration UNKNOWN_AGE = Duration.ofDays(365);
 
     private record Stats(
@@ -45,18 +39,16 @@ final class HttpCoordinator implements Coordinator {
             JsonNode session,
             @JsonProperty("queryStats") @Nullable Stats queryStats) {
         Listed listed() {
-            Matcher time = TIME.matcher(queryStats == null ? "" : String.valueOf(queryStats.elapsedTime));
-            Double unitMs = time.matches() ? UNIT_MS.get(time.group(2)) : null;
+            Duration age = TrinoDurations.parse(queryStats == null ? "" : String.valueOf(queryStats.elapsedTime));
             String token = session.path("traceToken").asText("");
             return new Listed(
                     queryId,
                     session.path("user").asText(""),
                     token,
                     state,
-                    unitMs == null
-                            ? UNKNOWN_AGE
-                            : Duration.ofMillis((long) (Double.parseDouble(time.group(1)) * unitMs)),
-                    token.isEmpty() && query != null ? query : "");
+                    age == null ? UNKNOWN_AGE : age,
+                    token.isEmpty() && query != null ? query : "",
+                    session.path("systemProperties").path(RunLimit.PROPERTY).textValue());
         }
     }
 
@@ -116,8 +108,8 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<?> runTrivialQuery() {
-        return standard(probes.runTrivialQuery());
+    public CompletableFuture<String> maxRunTime() {
+        return standard(probes.maxRunTime());
     }
 
     private Future<List<Info>> notEnded() {

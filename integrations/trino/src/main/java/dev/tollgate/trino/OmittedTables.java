@@ -34,8 +34,9 @@ final class OmittedTables {
     private static final Set<String> MADE = Set.of("table", "view");
     private static final Set<String> BEFORE_MADE = Set.of("create", "replace", "materialized");
 
-    private static final Pattern SCHEMA_AND_TABLE =
-            Pattern.compile("\\( (?:schema_name = > )?'(\\w+)' , (?:table_name = > )?'(\\w+)' [,)]");
+    private static final Pattern SCHEMA_AND_TABLE = Pattern.compile("\\( '([\\w-]+)' , '([\\w-]+)' [,)]");
+    private static final Pattern NAMED_SCHEMA = Pattern.compile("[(,] \"?schema_name\"? = > '([\\w-]+)' [,)]");
+    private static final Pattern NAMED_TABLE = Pattern.compile("[(,] \"?table_name\"? = > '([\\w-]+)' [,)]");
 
     private record Scope(int from, int to) {}
 
@@ -104,8 +105,8 @@ final class OmittedTables {
     }
 
     /**
-     * What a CALL works on: the table that its first two arguments name, as they do for the connectors' procedures on
-     * tables, and otherwise the procedure's whole catalog, as a prefix. Null for any other statement.
+     * What a CALL works on: the table that its arguments name, as they do for the connectors' procedures that check
+     * their table, and otherwise the procedure's whole catalog, as a prefix. Null for any other statement.
      */
     @Nullable
     String called() {
@@ -114,14 +115,21 @@ final class OmittedTables {
             return null;
         }
         List<String> procedure = parts(start + 1);
-        return inSession(procedure).get(0) + "." + tableInArguments(start + 2 * procedure.size());
+        boolean checksItsTable = !procedure.contains("rollback_to_snapshot");
+        return inSession(procedure).get(0) + "."
+                + (checksItsTable ? tableInArguments(start + 2 * procedure.size()) : "*");
     }
 
-    /** {@code schema.table}, if the arguments that open there begin with those, and otherwise {@code *}. */
+    /** {@code schema.table}, if the arguments that open there name or begin with those, and otherwise {@code *}. */
     private String tableInArguments(int bracket) {
-        Matcher table = SCHEMA_AND_TABLE.matcher(
-                String.join(" ", tokens.subList(Math.min(tokens.size(), bracket), tokens.size())));
-        return table.lookingAt() ? table.group(1) + "." + table.group(2) : "*";
+        String arguments = String.join(" ", tokens.subList(Math.min(tokens.size(), bracket), tokens.size()));
+        Matcher both = SCHEMA_AND_TABLE.matcher(arguments);
+        if (both.lookingAt()) {
+            return both.group(1) + "." + both.group(2);
+        }
+        Matcher schema = NAMED_SCHEMA.matcher(arguments);
+        Matcher table = NAMED_TABLE.matcher(arguments);
+        return schema.find() && table.find() ? schema.group(1) + "." + table.group(1) : "*";
     }
 
     /** Every name that stands where a table could. It is for SQL that the gateway has not parsed. */

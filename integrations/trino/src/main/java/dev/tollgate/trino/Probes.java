@@ -11,12 +11,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Statements of the router's own, for what a coordinator tells in no other way. None of them reads a row. */
+/** Statements of the router's own, for what a coordinator tells in no other way. None of them reads a table's row. */
 final class Probes {
     /** Trino's JSON may be nested deeper than the product's own mapper allows. */
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -28,7 +30,7 @@ final class Probes {
     private static final String SIGHT_TEST = "-- Tollgate's router checks that it can see this user's queries.";
 
     /** {@code error} is Trino's message, or empty if the statement finished. */
-    private record Outcome(String queryId, String error) {}
+    private record Outcome(String queryId, String error, List<JsonNode> rows) {}
 
     private final CoordinatorHttp http;
 
@@ -60,12 +62,22 @@ final class Probes {
         String quoted = Stream.of(name.split("\\.", 3))
                 .map(part -> '"' + part.replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining("."));
-        return run("SELECT 1 FROM " + quoted + " LIMIT 0", Map.of(), PATIENCE)
+        return run(
+                        "SELECT 1 FROM " + quoted + " LIMIT 0",
+                        Map.of(Router.SESSION, SessionProperties.NO_DYNAMIC_FILTERING),
+                        PATIENCE)
                 .map(read -> read.error.contains(Handshake.DENIAL));
     }
 
-    Future<?> runTrivialQuery() {
-        return run("SELECT 1", Map.of(), PATIENCE_FOR_WORKERS);
+    /** The third column is the default, which no session property manager has changed for the router's user. */
+    Future<String> maxRunTime() {
+        return run("SHOW SESSION LIKE '" + RunLimit.PROPERTY + "'", Map.of(), PATIENCE_FOR_WORKERS)
+                .map(shown -> {
+                    if (shown.rows.isEmpty()) {
+                        throw new RoutingRefusal("it does not show its " + RunLimit.PROPERTY + ". " + shown.error);
+                    }
+                    return shown.rows.get(0).path(2).asText();
+                });
     }
 
     /** Trino checks the right before it finds that the query has ended, which is 409. */
@@ -85,14 +97,15 @@ final class Probes {
         headers.put("X-Trino-Source", "tollgate-router");
         return Future.succeededFuture()
                 .compose(start -> http.send(HttpMethod.POST, "/v1/statement", sql, headers))
-                .compose(reply -> follow(reply, deadlineNanos));
+                .compose(reply -> follow(reply, deadlineNanos, new ArrayList<>()));
     }
 
-    private Future<Outcome> follow(CoordinatorHttp.Reply reply, long deadlineNanos) {
+    private Future<Outcome> follow(CoordinatorHttp.Reply reply, long deadlineNanos, List<JsonNode> rows) {
         JsonNode page = json(reply.ok());
+        page.path("data").forEach(rows::add);
         if (!page.hasNonNull("nextUri")) {
             return Future.succeededFuture(new Outcome(
-                    page.required("id").asText(), page.at("/error/message").asText()));
+                    page.required("id").asText(), page.at("/error/message").asText(), rows));
         }
         // Only the path is used, so that the router's password goes to no other host.
         String next = URI.create(page.get("nextUri").asText()).getRawPath().replaceFirst("^/+", "/");
@@ -100,7 +113,7 @@ final class Probes {
             http.send(HttpMethod.DELETE, next, "", Map.of());
             return Future.failedFuture(new RoutingRefusal("it is too slow to answer the router's own query"));
         }
-        return http.get(next).compose(later -> follow(later, deadlineNanos));
+        return http.get(next).compose(later -> follow(later, deadlineNanos, rows));
     }
 
     private static JsonNode json(byte[] body) {

@@ -15,12 +15,14 @@ import java.util.Map;
  *
  * @param anyRule whether any table has {@code allowed_sites}
  * @param everythingAt the sites that every table allows
+ * @param restrictedAt the sites that some table with {@code allowed_sites} allows
  */
-record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, Sites everythingAt) {
+record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, Sites everythingAt, Sites restrictedAt) {
     /** Throws an {@link InvalidInputException} if it is not known which catalogs reach a restricted table. */
     static Residency of(Catalog catalog, ResidencyConfig config) {
         Map<String, Rule> entries = new HashMap<>();
         Sites everythingAt = Sites.ALL;
+        Sites restrictedAt = Sites.NONE;
         for (Catalog.Table shard : catalog.tables()) {
             Sites allowed = Sites.of(shard.allowedSites());
             entries.merge(shard.name(), new Rule(allowed, allowed), Residency::ofShards);
@@ -30,9 +32,11 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
         for (Catalog.Table shard : catalog.tables()) {
             if (shard.allowedSites() != null) {
                 requireMetastore(shard.name(), rules, config);
+                restrictedAt = restrictedAt.union(Sites.of(shard.allowedSites()));
             }
         }
-        return new Residency(catalog, rules, RulesText.digest(rules), !everythingAt.equals(Sites.ALL), everythingAt);
+        return new Residency(
+                catalog, rules, RulesText.digest(rules), !everythingAt.equals(Sites.ALL), everythingAt, restrictedAt);
     }
 
     /** {@code name} is a table's, or a prefix such as {@code hive.sales.*}, whose own entry then counts. */
@@ -43,10 +47,10 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
                 .contains(site);
     }
 
-    /** Whether the site may read every table of that Trino catalog. */
-    boolean allowsAllOf(String trinoCatalog, String site) {
-        return rules.rulesUnder(trinoCatalog, "").stream()
-                .allMatch(rule -> rule.readAt().contains(site));
+    /** Whether the site may read every table of {@code catalog} or {@code catalog.schema}. */
+    boolean allowsAllOf(String scope, String site) {
+        String[] parts = scope.split("\\.", 2);
+        return rules.allowsAllUnder(parts[0], parts.length == 2 ? parts[1] + "." : "", site);
     }
 
     private static Rule ofShards(Rule one, Rule other) {

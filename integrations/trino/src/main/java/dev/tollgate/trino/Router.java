@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -82,6 +81,7 @@ final class Router {
             Residency residency,
             StartGate.Sender sender,
             String transaction,
+            SessionProperties session,
             Map<String, String> headers,
             CompletableFuture<?> hungUp) {
         /** The same for the same statement from the same sender. */
@@ -102,7 +102,6 @@ final class Router {
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
     private final Predicate<String> switchedOn;
-    private final AtomicBoolean warnedOfShortLeases = new AtomicBoolean();
     private volatile Residency residency;
 
     Router(
@@ -201,8 +200,9 @@ final class Router {
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
-        Post post =
-                new Post(statement, names, rules, sender, transaction, headersFor(statement.user(), headers), hungUp);
+        SessionProperties session = new SessionProperties(requireNonNullElse(headers.apply(SESSION), ""));
+        Post post = new Post(
+                statement, names, rules, sender, transaction, session, headersFor(statement.user(), headers), hungUp);
         return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
     }
 
@@ -286,6 +286,7 @@ final class Router {
         StatementDemand demand = new StatementDemand(config, post.residency.catalog(), learner);
         Function<List<String>, Query> at =
                 sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
+        RunLimit limit = new RunLimit(LeaseIds.leaseOf(id), config.startTimeout());
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
         return gate.enter(
                         capacities.share(at.apply(able).cores(), able),
@@ -294,7 +295,7 @@ final class Router {
                         post.transaction,
                         maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
-                        .thenCompose(sites -> fitness().among(sites, post.statement, post.names))
+                        .thenCompose(sites -> fitness().among(sites, post.statement, post.names, post.session, limit))
                         .thenCompose(fit -> admit(at.apply(fit), post, pass))
                         .thenCompose(this::cancelUnlessEnforced)
                         .thenApply(lease -> follow(lease, post, capacities, pass))
@@ -308,11 +309,6 @@ final class Router {
     /** A longer lease than its tenant may have would be rejected. */
     private double leaseS(String tenant, Capacities capacities) {
         double allowedS = Math.max(RouterConfig.LEAST_LEASE_S, capacities.longestLeaseS(tenant));
-        if (allowedS < config.leaseS() && !warnedOfShortLeases.getAndSet(true)) {
-            LOG.warn(
-                    "The max_lease_s of {} is below lease_s, so such tenants' queries can outlive their leases while no router runs",
-                    tenant);
-        }
         return Math.min(allowedS, config.leaseS());
     }
 
@@ -389,6 +385,10 @@ final class Router {
     private static Route send(Post post, String site, String id) {
         Map<String, String> headers = new HashMap<>(post.headers);
         headers.put(TRACE_TOKEN, id);
+        // Any statement may read a restricted table, through a view, a row filter or a column mask.
+        if (post.residency.restrictedAt().contains(site)) {
+            headers.put(SESSION, post.session.withoutDynamicFiltering());
+        }
         return Route.to(site, headers);
     }
 

@@ -8,6 +8,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Require;
 import dev.tollgate.transport.Address;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,10 @@ public record RouterConfig(
         Require.between("max_wait_s", maxWaitS, 0, 3600);
         Require.between("lease_s", leaseS, LEAST_LEASE_S, Query.MAX_LEASE_S);
         Require.between("start_timeout_s", startTimeoutS, 1, 86_400);
+    }
+
+    Duration startTimeout() {
+        return Duration.ofMillis((long) (startTimeoutS * 1000));
     }
 
     private static void checkUrl(URI url) {

@@ -85,7 +85,7 @@ public final class RouterServer implements AutoCloseable {
 
     private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, RouterLeases leases)
             throws IOException {
-        Duration startTimeout = Duration.ofMillis((long) (config.startTimeoutS() * 1000));
+        Duration startTimeout = config.startTimeout();
         StartGate gate = new StartGate(watches.keySet(), BootClock::nanos);
         for (RouterConfig.Cluster cluster : config.clusters()) {
             Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);

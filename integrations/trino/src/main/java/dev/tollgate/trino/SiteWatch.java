@@ -220,6 +220,7 @@ final class SiteWatch {
             LOG.warn("Sending nothing to {}, whose queries cannot be listed: {}", site, fault.getMessage());
         }
         reachable = false;
+        workers.unreachable(askedNanos);
         for (Run run : List.copyOf(runs.values())) {
             run.leaveGate();
             tellHeir(run, null);
@@ -295,6 +296,11 @@ final class SiteWatch {
             run.doom = "Tollgate admitted it for " + run.user + ", but Trino runs it as " + query.user()
                     + ". Ask the platform team to set the router's user_mapping.";
             enforce(run);
+        }
+        // WITH SESSION or a session property manager may have set a limit that the router was not shown.
+        if (run.pass != null && query.maxRunTime() != null && !query.ended() && run.doom == null) {
+            run.doom = new RunLimit(LeaseIds.leaseOf(id), startTimeout).objectionTo(query.maxRunTime());
+            killIfDoomed(run);
         }
         return true;
     }

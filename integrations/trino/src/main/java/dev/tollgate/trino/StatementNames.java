@@ -12,9 +12,9 @@ import java.util.stream.Stream;
  *
  * @param tables all that it names, each of which the catalog covers
  * @param confining the tables, and any schemas and other names whose {@code allowed_sites} it should keep to
- * @param calledCatalogs Trino's catalogs whose routines it calls, with arguments that may name any of their tables
+ * @param scopes catalogs and schemas of which it may touch any table, by a routine's arguments or by DROP SCHEMA
  */
-record StatementNames(SortedSet<String> tables, SortedSet<String> confining, List<String> calledCatalogs) {
+record StatementNames(SortedSet<String> tables, SortedSet<String> confining, List<String> scopes) {
     static StatementNames of(Statement statement, Catalog catalog) {
         OmittedTables omitted = new OmittedTables(statement);
         if (omitted.explainsAnExecute()) {
@@ -46,12 +46,15 @@ record StatementNames(SortedSet<String> tables, SortedSet<String> confining, Lis
             confining.addAll(named(new OmittedTables(statement.withSql(prepared)).anyNames().stream()));
         }
         // The gateway lists a table function among the tables, and connectors keep theirs in the schema "system".
-        List<String> calledCatalogs = Stream.concat(
+        Stream<String> calledCatalogs = Stream.concat(
                         called.stream().filter(name -> name.endsWith(".*")),
                         tables.stream().filter(name -> name.matches("[^.]*\\.system\\..*")))
-                .map(name -> name.split("\\.", 2)[0])
-                .toList();
-        return new StatementNames(tables, confining, calledCatalogs);
+                .map(name -> name.split("\\.", 2)[0]);
+        Stream<String> dropped = statement.type().equals("DropSchema")
+                ? statement.prefixes().stream().map(Catalog::normal)
+                : Stream.empty();
+        return new StatementNames(
+                tables, confining, Stream.concat(calledCatalogs, dropped).toList());
     }
 
     /** Of those sites, the ones that are not known to deny it. Throws if there is none. */
@@ -64,7 +67,7 @@ record StatementNames(SortedSet<String> tables, SortedSet<String> confining, Lis
                     + String.join(" and ", confining) + ".");
         }
         List<String> sure = allowed.stream()
-                .filter(site -> calledCatalogs.stream().allMatch(called -> residency.allowsAllOf(called, site)))
+                .filter(site -> scopes.stream().allMatch(scope -> residency.allowsAllOf(scope, site)))
                 .toList();
         return sure.isEmpty() ? allowed : sure;
     }

@@ -29,6 +29,7 @@ final class Bench {
             catalog: catalog.yaml
             clusters: [{site: fra, url: "http://fra"}, {site: iad, url: "http://iad"}]
             residency: {metastores: [[hive, ice], [pg]]}
+            start_timeout_s: 30
             """;
     static final Catalog CATALOG = parse("""
             tables:
@@ -58,6 +59,8 @@ final class Bench {
         CompletableFuture<String> rules;
 
         CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
+        String maxRunTime = "1.00s";
+        String sessionsMaxRunTime;
         final List<String> killed = new ArrayList<>();
 
         /** Answers wait for it. */
@@ -80,7 +83,9 @@ final class Bench {
         }
 
         void list(String queryId, String user, String token, String state, int ageS, String sql) {
-            queries.put(queryId, new Listed(queryId, user, token, state, Duration.ofSeconds(ageS), sql));
+            queries.put(
+                    queryId,
+                    new Listed(queryId, user, token, state, Duration.ofSeconds(ageS), sql, sessionsMaxRunTime));
         }
 
         void end(String queryId) {
@@ -122,8 +127,8 @@ final class Bench {
         }
 
         @Override
-        public CompletableFuture<?> runTrivialQuery() {
-            return worker;
+        public CompletableFuture<String> maxRunTime() {
+            return worker.thenApply(go -> maxRunTime);
         }
     }
 

@@ -64,7 +64,8 @@ class HttpCoordinatorTest {
             })
     void onlyADenialByTollgatesRulesKeepsAStatementFromACluster(String error, boolean denied) throws IOException {
         assertThat(failingWith(error).deniesReading("c.s.t\"; --").join()).isEqualTo(denied);
-        assertThat(posted).containsExactly("t null SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0");
+        assertThat(posted)
+                .containsExactly("t enable_dynamic_filtering=false SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0");
     }
 
     private Coordinator failingWith(String message) throws IOException {

@@ -4,6 +4,7 @@ import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tollgate.model.Catalog;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
@@ -46,6 +47,7 @@ class RoutingByAllowedSitesTest {
             Query          | SELECT * FROM TABLE(sequence(1, 3))                   | hive.scratch.sequence          | fra
             Call           | CALL hive.system.sync_partition_metadata('us', 'p', 'FULL') |                          | iad
             Call           | CALL system.vacuum(schema_name => 'web', table_name => 'c') |                          | fra
+            Call           | CALL system.drop_stats(table_name => 'p', schema_name => 'us') |                       | iad
             Call           | CALL pg.system.execute('DELETE FROM p')               |                                | iad
             Analyze        | ANALYZE us.p                                          | hive.us.p                      | iad
             TableExecute   | ALTER TABLE ice.s.t EXECUTE optimize                  |                                | fra
@@ -79,6 +81,43 @@ class RoutingByAllowedSitesTest {
         bench.fra.deniedViews.add("hive.scratch.v");
         assertThat(bench.route(request("Query", "", "hive.scratch.v")).routingGroup())
                 .endsWith("iad");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DropSchema | DROP SCHEMA sales CASCADE
+            Call       | CALL ice.system.rollback_to_snapshot('open', 't', 1)
+            """)
+    void aStatementWhoseTablesTrinoDoesNotCheckGoesWhereAllOfThemAreAllowed(String type, String sql) {
+        keepOnlyCardsToIad();
+        ObjectNode request = request(type, sql);
+        request.withObject("/trinoQueryProperties").putArray("catalogSchemas").add("hive.sales");
+        assertThat(bench.route(request).routingGroup()).endsWith("iad");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hive.sales.cards | ''                            | enable_dynamic_filtering=false
+            hive.sales.cards | a=b,c=d                       | a=b,c=d,enable_dynamic_filtering=false
+            hive.sales.cards | enable_dynamic_filtering=true | enable_dynamic_filtering=true
+            hive.sales.open  | a=b                           |
+            """)
+    void dynamicFilteringIsOffByDefaultWhereARestrictedTableMayBeRead(String table, String given, String sent) {
+        keepOnlyCardsToIad();
+        Router.Route route = bench.post(request("Query", "", table), Map.of(Router.SESSION, given))
+                .join();
+        assertThat(route.errors()).isEmpty();
+        assertThat(route.externalHeaders().get(Router.SESSION)).isEqualTo(sent);
+    }
+
+    private void keepOnlyCardsToIad() {
+        bench.catalog = Bench.parse("""
+                tables:
+                  - {name: hive.sales.cards, sites: [iad], gb: 1, allowed_sites: [iad]}
+                  - {name: "*", sites: [fra], gb: 1}
+                """, Catalog.class);
+        bench.fra.enforce("fra", bench.catalog);
+        bench.iad.enforce("iad", bench.catalog);
     }
 
     @Test

@@ -211,7 +211,7 @@ class SiteWatchTest {
 
     @Test
     void aNewRouterKillsWhatItCannotTakeOverAndMayHaveNoLease() {
-        bench.restart("lease_s: 60");
+        bench.restart("lease_s: 61");
         running("q1");
         bench.leases.fault = new IllegalStateException("down");
         bench.restart();

@@ -305,6 +305,33 @@ class TrinoResidencyTrial {
     }
 
     @Test
+    void aJoinWithAnOpenTableRunsOnlyWithoutDynamicFilters() throws Exception {
+        String join = "SELECT count(*) FROM hive.open.t JOIN hive.hr.pay ON id = s";
+        assertThat(trino.run(join).rows()).isEqualTo("[[0]]");
+        assertThat(trino.run(join, "x-trino-session", "join_distribution_type=BROADCAST")
+                        .rows())
+                .isEqualTo("[[0]]");
+        assertThat(trino.run("EXPLAIN " + join).rows()).contains("Join").doesNotContain("dynamicFilter");
+        assertThat(trino.run(join, "X-Trino-Session", "enable_dynamic_filtering=true")
+                        .error())
+                .contains("dynamic filters");
+        assertThat(trino.run("WITH SESSION enable_dynamic_filtering = true " + join)
+                        .error())
+                .contains("dynamic filters");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            DROP SCHEMA hive.hr CASCADE
+            CALL ice.system.rollback_to_snapshot('hr', 'changed', 1)
+            ALTER TABLE hive.hr.pay SET AUTHORIZATION bob
+            WITH SESSION spatial_partitioning_table_name = 'hive.hr.pay' SELECT 1
+            """)
+    void aTableThatTrinoDoesNotCheckIsNotTouchedElsewhere(String sql) throws Exception {
+        assertThat(trino.runAt("fra", sql).error()).contains("Tollgate's rules");
+    }
+
+    @Test
     void theOperatorsOwnRulesStillApply() throws Exception {
         assertThat(trino.runAt("fra", "TABLE hive.open.t", USER, "barred").error())
                 .contains("Cannot select from table");

@@ -32,8 +32,9 @@ import java.util.stream.Stream;
 /** Runs examples/trino on loopback: Tollgate, the router, PostgreSQL, the gateway, and a Trino server at each site. */
 final class TrinoRig implements AutoCloseable {
     static final Path EXAMPLE = Launch.HOME.resolve("examples/trino");
-    static final int LEASE_S = 24;
     static final int START_TIMEOUT_S = 12;
+    static final int MAX_RUN_TIME_S = 55;
+    static final int LEASE_S = MAX_RUN_TIME_S + 2 * START_TIMEOUT_S;
 
     private static final Path DOWNLOADS = Launch.HOME.resolve("tools/cli/target/trino");
     private static final Path SERVER = DOWNLOADS.resolve("trino-server-476");
@@ -204,6 +205,7 @@ final class TrinoRig implements AutoCloseable {
                 routerUrl().toString(), "http://127.0.0.1:" + sink.getAddress().getPort());
         Files.writeString(home.resolve("etc/event-listener.properties"), site.equals("iad") ? diverted : listener);
         String config = example("coordinator/config.properties", site)
+                        .replace("max-run-time=4h", "max-run-time=" + MAX_RUN_TIME_S + "s")
                 + "access-control.config-files=etc/tollgate.properties,etc/access-control.properties\n";
         Files.writeString(
                 home.resolve("etc/config.properties"),

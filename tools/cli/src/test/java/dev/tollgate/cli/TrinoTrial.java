@@ -257,6 +257,11 @@ class TrinoTrial {
     }
 
     @Test
+    void aStatementThatCouldOutliveItsLeaseIsRefused() throws Exception {
+        assertRefused(trino.post(AT_FRA, "X-Trino-Session", "query_max_run_time=1h"), "could outlive its lease");
+    }
+
+    @Test
     void cancellingTheLeaseKillsTheQuery() throws Exception {
         JsonNode page = trino.untilRows(trino.submit(LARGE));
         tollgate.cancel(trino.find(page).leaseId());
@@ -275,7 +280,9 @@ class TrinoTrial {
         }
 
         rig.startRouter();
-        Thread.sleep((TrinoRig.LEASE_S + 2) * 1000L);
+        String id = trino.find(page).leaseId();
+        Thread.sleep(TrinoRig.LEASE_S * 1000L / 4);
+        await("a renewal", () -> tollgate.get(id).record().lease().remainingS() > TrinoRig.LEASE_S * 0.9);
         assertThat(trino.find(page).state()).isEqualTo("RUNNING");
         assertThat(tollgate.get(trino.find(page).leaseId()).record().mayRun()).isTrue();
         trino.cancel(page);
@@ -294,14 +301,14 @@ class TrinoTrial {
     }
 
     @Test
-    void withTollgateDownNothingStartsAndWhatRunsIsKilledWithinItsLease() throws Exception {
+    void withTollgateDownNothingStartsAndWhatRunsEndsWithinItsLease() throws Exception {
         JsonNode page = trino.untilRows(trino.submit(LARGE));
         int before = trino.all().size();
         rig.cluster.killAll();
         long downNanos = System.nanoTime();
         try {
             assertRefused(trino.post(AT_FRA), "Tollgate cannot be reached");
-            awaitKilled(page);
+            await("its end", () -> trino.find(page).state().equals("FAILED"));
             assertThat(Duration.ofNanos(System.nanoTime() - downNanos))
                     .isLessThan(Duration.ofSeconds(TrinoRig.LEASE_S));
             assertThat(trino.all()).hasSize(before);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,30 +30,21 @@ final class AccessChecks implements InvocationHandler {
             "checkCanCreateRole",
             "checkCanDenyEntityPrivilege",
             "checkCanDenySchemaPrivilege",
-            "checkCanDenyTablePrivilege",
             "checkCanDropCatalog",
             "checkCanDropFunction",
             "checkCanDropRole",
-            "checkCanDropSchema",
             "checkCanExecuteQuery",
             "checkCanGrantEntityPrivilege",
             "checkCanGrantRoles",
             "checkCanGrantSchemaPrivilege",
-            "checkCanGrantTablePrivilege",
             "checkCanImpersonateUser",
             "checkCanKillQueryOwnedBy",
             "checkCanReadSystemInformation",
             "checkCanRevokeEntityPrivilege",
             "checkCanRevokeRoles",
             "checkCanRevokeSchemaPrivilege",
-            "checkCanRevokeTablePrivilege",
-            "checkCanSetCatalogSessionProperty",
-            "checkCanSetEntityAuthorization",
-            "checkCanSetMaterializedViewAuthorization",
             "checkCanSetSchemaAuthorization",
-            "checkCanSetTableAuthorization",
             "checkCanSetUser",
-            "checkCanSetViewAuthorization",
             "checkCanShowCreateFunction",
             "checkCanShowCreateSchema",
             "checkCanShowCurrentRoles",
@@ -79,15 +71,19 @@ final class AccessChecks implements InvocationHandler {
             "checkCanAddColumn",
             "checkCanAlterColumn",
             "checkCanCreateView",
-            "checkCanCreateViewWithSelectFromColumns",
+            "checkCanDenyTablePrivilege",
             "checkCanDropColumn",
             "checkCanDropMaterializedView",
             "checkCanDropTable",
             "checkCanDropView",
+            "checkCanGrantTablePrivilege",
             "checkCanRenameColumn",
-            "checkCanSelectFromColumns",
+            "checkCanRevokeTablePrivilege",
             "checkCanSetColumnComment",
+            "checkCanSetMaterializedViewAuthorization",
+            "checkCanSetTableAuthorization",
             "checkCanSetTableComment",
+            "checkCanSetViewAuthorization",
             "checkCanSetViewComment",
             "checkCanShowColumns");
 
@@ -97,14 +93,11 @@ final class AccessChecks implements InvocationHandler {
      */
     private static final Set<String> WRITES = Set.of(
             "checkCanDeleteFromTable",
-            "checkCanInsertIntoTable",
-            "checkCanRefreshMaterializedView",
             "checkCanRenameMaterializedView",
             "checkCanRenameTable",
             "checkCanRenameView",
             "checkCanShowCreateTable",
-            "checkCanTruncateTable",
-            "checkCanUpdateTableColumns");
+            "checkCanTruncateTable");
 
     private static final Set<String> WRITES_WITH_PROPERTIES = Set.of(
             "checkCanCreateMaterializedView",
@@ -113,8 +106,12 @@ final class AccessChecks implements InvocationHandler {
             "checkCanSetMaterializedViewProperties",
             "checkCanSetTableProperties");
 
+    /** Trino reads the table of {@code spatial_partitioning_table_name} with no check. Any like it is denied too. */
+    private static final Pattern NAMES_A_PLACE = Pattern.compile(".*_(table_name|location|path)");
+
     private final String site;
     private final RulesFile file;
+    private final DynamicFiltering dynamicFiltering = new DynamicFiltering();
 
     /** Every check of a query is given its session's own ID object, so a guard lasts exactly as long as the session. */
     private final Map<QueryId, QueryGuard> guards = Collections.synchronizedMap(new WeakHashMap<>());
@@ -132,11 +129,14 @@ final class AccessChecks implements InvocationHandler {
     }
 
     @Override
-    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given)
-            throws ReflectiveOperationException {
+    public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given) throws Throwable {
         Object[] arguments = given == null ? new Object[0] : given;
         if (method.getDeclaringClass() == Object.class) {
             return method.invoke(this, arguments);
+        }
+        if (method.getName().equals("checkCanSetEntityAuthorization")) {
+            // Trino's own default makes the check for a schema, a table or a view, and denies any other kind.
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
         }
         return answer(method.getName(), arguments);
     }
@@ -147,7 +147,8 @@ final class AccessChecks implements InvocationHandler {
         }
         return switch (check) {
             case "canAccessCatalog" -> true;
-            case "getRowFilters", "getEventListeners" -> List.of();
+            case "getRowFilters" -> List.of();
+            case "getEventListeners" -> List.of(dynamicFiltering);
             case "getColumnMask" -> Optional.empty();
             case "getColumnMasks" -> Map.of();
             // Trino's own message for false would not say why.
@@ -168,7 +169,7 @@ final class AccessChecks implements InvocationHandler {
         } else if (WRITES.contains(check)) {
             tablesAmong(arguments).forEach(guard(arguments)::write);
         } else if (WRITES_WITH_PROPERTIES.contains(check)) {
-            tablesAmong(arguments).forEach(guard(arguments)::write);
+            tablesAmong(arguments).forEach(guard(arguments)::writeRows);
             List<String> names = ((Map<?, ?>) arguments[2])
                     .keySet().stream().map(String.class::cast).toList();
             guard(arguments).setProperties(user(arguments), names);
@@ -179,6 +180,12 @@ final class AccessChecks implements InvocationHandler {
 
     private void checkOther(String check, Object[] arguments) {
         switch (check) {
+            case "checkCanSelectFromColumns", "checkCanCreateViewWithSelectFromColumns" ->
+                tablesAmong(arguments).forEach(guard(arguments)::readRows);
+            case "checkCanInsertIntoTable", "checkCanRefreshMaterializedView" ->
+                tablesAmong(arguments).forEach(guard(arguments)::writeRows);
+            case "checkCanUpdateTableColumns" -> tablesAmong(arguments).forEach(guard(arguments)::rewriteRows);
+            case "checkCanDropSchema" -> guard(arguments).dropSchema((CatalogSchemaName) arguments[1]);
             case "checkCanRenameSchema" ->
                 guard(arguments).renameSchema((CatalogSchemaName) arguments[1], (String) arguments[2]);
             case "checkCanExecuteProcedure" ->
@@ -187,20 +194,26 @@ final class AccessChecks implements InvocationHandler {
                 guard(arguments).callTableProcedure(user(arguments), (CatalogSchemaTableName) arguments[1], (String)
                         arguments[2]);
             case "checkCanCreateCatalog" -> guard(arguments).requireAdministrator(user(arguments), "create a catalog");
-            case "checkCanSetSystemSessionProperty" -> {
-                if (arguments[arguments.length - 1].equals(Handshake.PROPERTY)) {
-                    throw QueryGuard.denial(
-                            Handshake.answer(site, file.current().digest()));
-                }
-            }
+            case "checkCanSetSystemSessionProperty", "checkCanSetCatalogSessionProperty" ->
+                checkSessionProperty((String) arguments[arguments.length - 1]);
             default -> throw QueryGuard.denial("do not know this Trino's " + check + ", so they deny it.");
+        }
+    }
+
+    private void checkSessionProperty(String name) {
+        if (name.equals(Handshake.PROPERTY)) {
+            throw QueryGuard.denial(Handshake.answer(site, file.current().digest()));
+        }
+        if (NAMES_A_PLACE.matcher(name).matches()) {
+            throw QueryGuard.denial(
+                    "deny the session property " + name + ", since Trino does not check what it names.");
         }
     }
 
     private QueryGuard guard(Object[] arguments) {
         return guards.computeIfAbsent(
                 ((SystemSecurityContext) arguments[0]).getQueryId(),
-                id -> new QueryGuard(site, file.current().rules()));
+                id -> new QueryGuard(site, file.current().rules(), dynamicFiltering.mayBeOn(id.toString())));
     }
 
     private static String user(Object[] arguments) {

@@ -10,6 +10,9 @@ public final class Handshake {
     /** Each of the plugin's denials begins so. */
     public static final String DENIAL = "Tollgate's rules ";
 
+    /** The session property that must be false before a restricted table is read beside one that is kept elsewhere. */
+    public static final String DYNAMIC_FILTERING = "enable_dynamic_filtering";
+
     private Handshake() {}
 
     public static String answer(String site, String digest) {

@@ -49,12 +49,14 @@ final class KnownSafe {
             "system.drop_extended_stats",
             "system.drop_stats",
             "system.flush_metadata_cache",
-            "system.rollback_to_snapshot",
             "system.sync_partition_metadata",
             "system.table_changes",
             "system.unregister_partition",
             "system.unregister_table",
             "system.vacuum");
+
+    /** They change one table of their metastore, and make no check of it. They move no rows. */
+    static final Set<String> UNCHECKED_ROUTINES = Set.of("system.rollback_to_snapshot");
 
     /** Those of {@code ALTER TABLE EXECUTE}. */
     static final Set<String> TABLE_PROCEDURES = Set.of(

@@ -6,6 +6,7 @@ import io.trino.spi.connector.CatalogSchemaTableName;
 import io.trino.spi.security.AccessDeniedException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +23,14 @@ final class QueryGuard {
     private final Map<String, Rule> sources = new HashMap<>();
     private final Map<String, Rule> targets = new HashMap<>();
 
-    QueryGuard(String site, Rules rules) {
+    /** The tables whose rows it reads, open ones too, and those in which it stores rows. */
+    private final Map<String, Rule> scanned = new HashMap<>();
+
+    private final Set<String> filled = new HashSet<>();
+    private final boolean filtersDynamically;
+
+    QueryGuard(String site, Rules rules, boolean filtersDynamically) {
+        this.filtersDynamically = filtersDynamically;
         this.site = site;
         this.rules = rules;
     }
@@ -38,6 +46,34 @@ final class QueryGuard {
     /** A target counts as a source too, so two targets of one query, as in a rename, must have the same rule. */
     void write(CatalogSchemaTableName table) {
         write(nameOf(table), ruleOf(table));
+    }
+
+    void readRows(CatalogSchemaTableName table) {
+        readRows(nameOf(table), ruleOf(table));
+    }
+
+    synchronized void writeRows(CatalogSchemaTableName table) {
+        write(table);
+        filled.add(nameOf(table));
+        if (scanned.containsKey(nameOf(table))) {
+            checkFlowBetweenShards(nameOf(table), ruleOf(table));
+        }
+    }
+
+    void rewriteRows(CatalogSchemaTableName table) {
+        write(table);
+        checkFlowBetweenShards(nameOf(table), ruleOf(table));
+    }
+
+    /** CASCADE drops every table of the schema, and Trino shows neither that word nor the tables. */
+    void dropSchema(CatalogSchemaName schema) {
+        String catalog = known(schema.getCatalogName());
+        String prefix = rules.mayBeAlias(catalog, schema.getSchemaName(), "table") ? "" : schema.getSchemaName() + ".";
+        requireAllAllowedHere(
+                catalog,
+                prefix,
+                "DROP SCHEMA " + schema,
+                "Drop them, and ask the platform team to remove their entries.");
     }
 
     void setProperties(String user, Collection<String> names) {
@@ -77,11 +113,15 @@ final class QueryGuard {
             throw denial("do not let " + function
                     + " run, since it can reach tables whose allowed_sites differ. Name the tables in the statement.");
         }
-        read(catalog + ".*", rules.ruleOf(catalog, "*"));
+        readRows(catalog + ".*", rules.ruleOf(catalog, "*"));
+        checkFlowBetweenShards(catalog + ".*", rules.ruleOf(catalog, "*"));
     }
 
     void callProcedure(String user, CatalogSchemaRoutineName procedure) {
-        if (!rules.exemptions.administrators().contains(user)) {
+        if (KnownSafe.UNCHECKED_ROUTINES.contains(procedure.getSchemaName() + "." + procedure.getRoutineName())) {
+            requireAllAllowedHere(
+                    known(procedure.getCatalogName()), "", "CALL " + procedure, "Use ALTER TABLE EXECUTE.");
+        } else if (!rules.exemptions.administrators().contains(user)) {
             callFunction(procedure);
         }
     }
@@ -92,11 +132,37 @@ final class QueryGuard {
         if (!KnownSafe.TABLE_PROCEDURES.contains(name)) {
             requireAdministrator(user, "execute " + name + ", which could give a table a second name");
         }
+        Rule rule = ruleOf(table);
+        if (name.equals("optimize") && !rule.mayFlowTo(rule)) {
+            requireAdministrator(
+                    user, "optimize " + nameOf(table) + ", which could merge shards whose allowed_sites differ");
+        }
     }
 
     void requireAdministrator(String user, String action) {
         if (!rules.exemptions.administrators().contains(user)) {
             throw denial("let only administrators " + action + "." + ASK);
+        }
+    }
+
+    private void requireAllAllowedHere(String catalog, String prefix, String statement, String cure) {
+        if (!rules.allowsAllUnder(catalog, prefix, site)) {
+            throw denial("deny " + statement + " at " + site
+                    + ", since it can change tables that are kept to other sites. " + cure);
+        }
+    }
+
+    private synchronized void readRows(String name, Rule rule) {
+        read(name, rule);
+        scanned.put(name, rule);
+        if (filled.contains(name)) {
+            checkFlowBetweenShards(name, rule);
+        }
+        if (filtersDynamically) {
+            scanned.forEach((other, its) -> {
+                checkFilter(name, rule, other, its);
+                checkFilter(other, its, name, rule);
+            });
         }
     }
 
@@ -119,9 +185,24 @@ final class QueryGuard {
     }
 
     private static void checkFlow(String source, Rule from, String target, Rule to) {
-        if (!source.equals(target) && !from.readAt().containsAll(to.keptWithin())) {
+        if (!source.equals(target) && !from.mayFlowTo(to)) {
             throw denial("deny a statement that could take " + source + " outside its allowed_sites " + from.readAt()
                     + ", through " + target + ". Use a name with the same allowed_sites.");
+        }
+    }
+
+    private static void checkFlowBetweenShards(String table, Rule rule) {
+        if (!rule.mayFlowTo(rule)) {
+            throw denial("deny a statement that could move rows of " + table
+                    + " between shards whose allowed_sites differ. Delete the rows, and insert new ones.");
+        }
+    }
+
+    /** The two may be one table, whose shards are joined with each other. */
+    private static void checkFilter(String source, Rule from, String other, Rule to) {
+        if (!from.mayFlowTo(to)) {
+            throw denial("deny a statement whose dynamic filters could send values of " + source + " to where " + other
+                    + " is stored. SET SESSION " + Handshake.DYNAMIC_FILTERING + " = false.");
         }
     }
 

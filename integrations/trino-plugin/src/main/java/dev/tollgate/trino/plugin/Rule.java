@@ -9,6 +9,11 @@ package dev.tollgate.trino.plugin;
 public record Rule(Sites readAt, Sites keptWithin) {
     public static final Rule OPEN = new Rule(Sites.ALL, Sites.ALL);
 
+    /** Whether any of this table's values may go to wherever a table with the other rule is stored. */
+    boolean mayFlowTo(Rule other) {
+        return readAt.containsAll(other.keptWithin);
+    }
+
     /** For a table that has two names, and so must keep to the rules of both. */
     Rule and(Rule other) {
         return new Rule(readAt.intersection(other.readAt), keptWithin.intersection(other.keptWithin));

@@ -58,7 +58,7 @@ public final class Rules {
     }
 
     /** The different rules of a metastore's tables. {@code prefix} is empty for all, or a schema and a dot. */
-    public Set<Rule> rulesUnder(String catalog, String prefix) {
+    Set<Rule> rulesUnder(String catalog, String prefix) {
         Set<Rule> rules = new HashSet<>(Set.of(ruleOf(catalog, prefix + "*")));
         catalogsWith(catalog).forEach(each -> {
             String start = each + "." + prefix;
@@ -70,6 +70,12 @@ public final class Rules {
             }
         });
         return rules;
+    }
+
+    /** Whether the site may read all the tables that {@link #rulesUnder} covers. */
+    public boolean allowsAllUnder(String catalog, String prefix, String site) {
+        return rulesUnder(catalog, prefix).stream()
+                .allMatch(rule -> rule.readAt().contains(site));
     }
 
     /** Whether the tables of that catalog's metastore have different rules. */

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class RulesText {
     /** Raise the number when the plugin must be replaced along with the rules. */
-    private static final String FORMAT = "tollgate-trino-rules 1";
+    private static final String FORMAT = "tollgate-trino-rules 2";
 
     private static final String DIGEST = "digest ";
 

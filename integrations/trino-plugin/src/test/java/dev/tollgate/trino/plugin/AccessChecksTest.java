@@ -122,10 +122,54 @@ class AccessChecksTest {
             iad | admin | function mysql.system.procedure                   | which tables mysql.system.procedure can reach
             iad | ann   | function hive.system.query                        | allowed_sites differ
             iad | ann   | insert hive.s.t; function pg.system.query         | take pg.* outside
+            iad | ann   | insert hive.web.clicks; select hive.web.clicks    | between shards
+            iad | ann   | select hive.web.clicks; insert hive.web.clicks    | between shards
+            iad | ann   | create hive.web.clicks; viewSelect hive.web.clicks | between shards
+            iad | admin | update hive.web.clicks                            | between shards
+            iad | ann   | execute hive.web.clicks,OPTIMIZE                  | could merge shards
+            iad | ann   | insert hive.web.clicks; select hive.s.t           |
+            iad | ann   | update hive.hr.pay; select hive.hr.pay            |
+            fra | ann   | dropSchema hive.sales.-                           | kept to other sites
+            fra | admin | dropSchema ice.us.-                               | kept to other sites
+            fra | ann   | dropSchema hive.sáles.-                           | kept to other sites
+            iad | ann   | dropSchema hive.sales.-                           |
+            fra | ann   | dropSchema hive.s.-                               |
+            fra | ann   | call ice.system.rollback_to_snapshot              | Use ALTER TABLE EXECUTE
+            fra | admin | call ice.system.rollback_to_snapshot              | Use ALTER TABLE EXECUTE
+            iad | ann   | call ice.system.rollback_to_snapshot              |
+            fra | ann   | giveAway hive.hr.pay                              | keep hive.hr.pay
+            fra | ann   | session -.-.spatial_partitioning_table_name       | does not check what it names
+            fra | ann   | session -.-.join_distribution_type                |
             iad | ann   | createCatalog other.-.-                           | create a catalog
             """)
     void aQueryIsHeldToTheRules(String site, String user, String checks, String outcome) {
+        assertOutcome(site, user, Map.of("enable_dynamic_filtering", "false"), checks, outcome);
+    }
+
+    /** The first column is the session's enable_dynamic_filtering, which Trino has on by default. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                  | select hive.hr.pay; select mysql.s.t             | values of hive.hr.pay to where mysql.s.t
+                  | select mysql.s.t; viewSelect hive.hr.pay         | values of hive.hr.pay to where mysql.s.t
+            true  | select hive.hr.pay; select hive.west.t           | values of hive.hr.pay to where hive.west.t
+                  | select hive.hr.pay; function mysql.system.query  | values of hive.hr.pay to where mysql.*
+                  | select hive.web.clicks                           | values of hive.web.clicks
+            false | select hive.hr.pay; select mysql.s.t             |
+                  | select hive.hr.pay; select pg.s.t                |
+            true  | select hive.s.t; select mysql.s.t                |
+            """)
+    void dynamicFiltersTakeNoValueOutsideItsAllowedSites(String filtering, String checks, String outcome) {
+        assertOutcome(
+                "iad",
+                "ann",
+                filtering == null ? Map.of() : Map.of("enable_dynamic_filtering", filtering),
+                checks,
+                outcome);
+    }
+
+    private void assertOutcome(String site, String user, Map<String, String> session, String checks, String outcome) {
         SystemAccessControl control = controlAt(site);
+        control.getEventListeners().forEach(listener -> listener.queryCreated(QueryEvents.created("q", session)));
         SystemSecurityContext query = query(user, "q");
         Throwable denial = catchThrowable(() -> {
             for (String check : checks.split("; ", -1)) {
@@ -232,6 +276,9 @@ class AccessChecksTest {
                 control.checkCanSetTableProperties(query, table, Map.of(words.get(1), Optional.empty()));
             case "createSchema" -> control.checkCanCreateSchema(query, schema, properties);
             case "rename" -> control.checkCanRenameTable(query, table, table(words.get(1)));
+            case "dropSchema" -> control.checkCanDropSchema(query, schema);
+            case "giveAway" -> control.checkCanSetTableAuthorization(query, table, null);
+            case "session" -> control.checkCanSetSystemSessionProperty(query.getIdentity(), name[2]);
             case "renameSchema" -> control.checkCanRenameSchema(query, schema, words.get(1));
             case "call" -> control.checkCanExecuteProcedure(query, routine);
             case "execute" -> control.checkCanExecuteTableProcedure(query, table, words.get(1));

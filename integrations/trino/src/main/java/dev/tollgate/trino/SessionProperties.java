@@ -1,0 +1,32 @@
+package dev.tollgate.trino;
+
+import dev.tollgate.trino.plugin.Handshake;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** A client's {@code X-Trino-Session} headers, joined by commas. Empty if it sent none. */
+record SessionProperties(String header) {
+    static final String NO_DYNAMIC_FILTERING = Handshake.DYNAMIC_FILTERING + "=false";
+
+    /** As in Trino, the last of a name counts. */
+    @Nullable
+    String get(String name) {
+        String value = null;
+        for (String pair : header.split(",", -1)) {
+            String[] parts = pair.split("=", 2);
+            if (parts.length == 2 && parts[0].strip().equals(name)) {
+                value = URLDecoder.decode(parts[1].strip(), StandardCharsets.UTF_8);
+            }
+        }
+        return value;
+    }
+
+    /** A client's own choice stands, and the cluster's rules deny the statement if that is not safe. */
+    String withoutDynamicFiltering() {
+        if (get(Handshake.DYNAMIC_FILTERING) != null) {
+            return header;
+        }
+        return header.isBlank() ? NO_DYNAMIC_FILTERING : header + "," + NO_DYNAMIC_FILTERING;
+    }
+}
