@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredUs no earlier than the reply came, or when the client stopped waiting for it
  * @param status the HTTP status, or {@link #NO_REPLY}
  * @param mayRun as the client took it from the reply
- * @param holder the name that a completion or a cancellation sent
+ * @param holder the name that a resume, a completion or a cancellation sent
  */
 public record Exchange(
         Op op,
@@ -103,7 +104,9 @@ public record Exchange(
         SUBMIT,
         @JsonProperty("get")
         GET,
+        /** A resume is a renewal that names a holder. */
         @JsonProperty("renew")
+        @JsonAlias("resume")
         RENEW,
         @JsonProperty("complete")
         COMPLETE,

@@ -3,7 +3,6 @@ package dev.tollgate.audit;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Lease;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -48,10 +47,9 @@ final class AdmissionCheck {
                 .collect(Collectors.groupingBy(Fact.Seen::clock))
                 .forEach((clock, seen) -> {
                     View view = new View(clock, seen, dossier, decided, grant);
-                    boolean endedElsewhere = view.elsewhere(Fact.Seen::asksToEnd);
-                    view.entitle(endedUnseen || endedElsewhere);
-                    if (!endedElsewhere) {
-                        view.checkResumes();
+                    view.entitle(endedUnseen || view.elsewhere(Fact.Seen::asksToEnd));
+                    if (seen.stream().anyMatch(one -> one.resumed() != null)) {
+                        new HandoverCheck(findings, dossier, grant.submitter(), clock).check();
                     }
                     if (!view.elsewhere(other -> other.op() == Op.SUBMIT)
                             && view.earliest(Op.SUBMIT).isPresent()) {
@@ -92,32 +90,6 @@ final class AdmissionCheck {
                         .orElse(until);
                 entitlements.add(clock, grant, from.getAsLong(), Math.min(until, givenUp));
             }
-        }
-
-        /** A new holder may start only once each earlier one has asked to end the query, or its time has run out. */
-        void checkResumes() {
-            Map<String, Fact.Seen> starts = new HashMap<>();
-            seen.stream()
-                    .filter(one -> one.resumed() != null && one.resumed().waitS() == 0)
-                    .forEach(
-                            one -> starts.merge(one.holder(), one, (a, b) -> a.answeredUs() <= b.answeredUs() ? a : b));
-            starts.forEach((holder, start) -> {
-                long stoppedUs =
-                        times(Fact.Seen::asksToEnd, Fact.Seen::sentUs).min().orElse(Long.MAX_VALUE);
-                long promisedUs = times(
-                                one -> one.op() != Op.GET
-                                        && one.showsHeld()
-                                        && !holder.equals(one.holder())
-                                        && one.answeredUs() < start.sentUs(),
-                                Fact.Seen::promisedUntilUs)
-                        .max()
-                        .orElse(Long.MIN_VALUE);
-                if (start.answeredUs() < Math.min(promisedUs, stoppedUs)) {
-                    findings.add(
-                            Promise.CAPACITY,
-                            dossier.id + " let " + holder + " start while an earlier holder was still promised time");
-                }
-            });
         }
 
         void checkOutages() {

@@ -65,11 +65,13 @@ sealed interface Fact {
     /**
      * What an admission gave its holder.
      *
+     * @param submitter the holder that the query's label names
      * @param pooledSites those of its sites that had guarantees
      * @param used its sites and links, listed only if there are outages to check them against
      */
     record Grant(
             String tenant,
+            @Nullable String submitter,
             @Nullable String replaces,
             double leaseS,
             Map<String, Long> holds,

@@ -2,10 +2,14 @@ package dev.tollgate.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.formats.Json;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +22,7 @@ class SupersededPromisesTest {
 
     @BeforeEach
     void promiseTheWholeSiteFor30Seconds() {
-        story.admit("old@a", 10);
+        story.admit("east", Fixtures.query("old@a", "a", 10).withLabels(Map.of(Holder.LABEL, "first")), "a");
         story.held(Op.SUBMIT, "old@a", 0, 10, 30);
     }
 
@@ -81,6 +85,61 @@ class SupersededPromisesTest {
         story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
         story.leftHeld(Op.CANCEL, "old@a", atMs, null, "second", waitS);
         assertThat(story.violations()).containsExactly("3: a cancel of old@a left the lease held");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, 1", "third, 1", "stranger, 1", "second, 0"})
+    void aThirdHolderWaitsForTheSecondWhoeverElseHasStopped(String stopped, int violations) throws IOException {
+        handOverToTheSecond();
+        story.resumed(Op.RENEW, "old@a", 4000, 4010, "third", 29);
+        story.leftHeld(Op.COMPLETE, "old@a", 5000, stopped, "third", 28);
+        story.resumed(Op.RENEW, "old@a", 6000, 6010, "third", 0);
+        assertThat(story.violations()).hasSize(violations).allMatch(found -> found.contains("let third start"));
+    }
+
+    @Test
+    void theFirstHoldersEndingInAnotherRecordDoesNotSpeakForTheSecond() throws IOException {
+        story.resumed(Op.RENEW, "old@a", 3000, 3010, "second", 0);
+        story.resumed(Op.RENEW, "old@a", 4000, 4010, "third", 0);
+        story.client = "another";
+        story.leftHeld(Op.COMPLETE, "old@a", 99_000, "first", "second", 0);
+        assertThat(story.violations()).singleElement().asString().contains("let third start");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4005, 0", "4011, 1"})
+    void aReplyMayNameAnEarlierHolderOnlyIfItOverlapsTheResume(long sent, int violations) throws IOException {
+        handOverToTheSecond();
+        story.resumed(Op.RENEW, "old@a", 4000, 4010, "third", 29);
+        story.resumed(Op.GET, "old@a", sent, 5000, "second", 1);
+        assertThat(story.violations()).hasSize(violations).allMatch(found -> found.contains("a later holder"));
+    }
+
+    @Test
+    void aReplyThatForgetsAResumeIsCaught() throws IOException {
+        handOverToTheSecond();
+        story.held(Op.GET, "old@a", 4000, 4010, 20);
+        assertThat(story.violations()).singleElement().asString().contains("held by its submitter");
+    }
+
+    @Test
+    void aHolderMayResumeAgainUnderItsOldName() throws IOException {
+        handOverToTheSecond();
+        story.resumed(Op.RENEW, "old@a", 4000, 4010, "third", 29);
+        for (int sentUs : new int[] {900_000, 4_500_000}) {
+            String line = """
+                    {"op": "resume", "holder": "second", "id": "old@a", "node": "n", "sent_us": %d, "answered_us": %d, "status": 0}
+                    """.formatted(sentUs, sentUs);
+            story.add(Json.parseReply(line.getBytes(StandardCharsets.UTF_8), Exchange.class));
+        }
+        story.resumed(Op.RENEW, "old@a", 5000, 5010, "second", 29);
+        assertThat(story.violations()).isEmpty();
+    }
+
+    private void handOverToTheSecond() {
+        story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
+        story.leftHeld(Op.COMPLETE, "old@a", 2000, "first", "second", 0);
+        story.resumed(Op.RENEW, "old@a", 3000, 3010, "second", 0);
     }
 
     private void replaceAndGiveTheRoomAwayAt(long answered) {
