@@ -1,5 +1,6 @@
 package dev.tollgate.clock;
 
+import dev.tollgate.clock.Suspends.Look;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,9 +13,6 @@ import java.util.function.LongSupplier;
 public final class BootClock {
     private static final long MILLISECOND = 1_000_000;
 
-    /** The uptime is rounded down to this, so a step is measured to within twice as much. */
-    private static final long RESOLUTION = 10 * MILLISECOND;
-
     /** Bounds how long a suspend goes unnoticed if somebody sets the date back by exactly its length. */
     private static final long LOOK_EVERY = 100 * MILLISECOND;
 
@@ -23,54 +21,51 @@ public final class BootClock {
     private static final BootClock SYSTEM =
             new BootClock(System::nanoTime, () -> System.currentTimeMillis() * MILLISECOND, Uptime.ofThisMachine());
 
-    /** How far the date and the uptime were ahead of the awake clock at one moment, and all suspends until then. */
-    private record Look(long awakeAt, long dateAhead, long uptimeAhead, long suspended) {}
+    /** A look, and all suspends until then. */
+    private record Known(Look look, long suspended) {}
 
     private final LongSupplier awake;
     private final LongSupplier date;
     private final LongSupplier uptime;
-    private volatile Look last;
+    private final Suspends suspends = new Suspends();
+    private volatile Known last;
 
     /** All three are in nanoseconds. */
     BootClock(LongSupplier awake, LongSupplier date, LongSupplier uptime) {
         this.awake = awake;
         this.date = date;
         this.uptime = uptime;
-        last = look(0);
+        last = new Known(look(), 0);
     }
 
-    /** As with {@link System#nanoTime}, only the difference between two readings in one process has a meaning. */
+    /** As with {@link System#nanoTime}, only the difference between two readings in one process has a meaning. It never throws. */
     public static long nanos() {
         return SYSTEM.read();
     }
 
     long read() {
-        Look known = last;
+        Known known = last;
         long now = awake.getAsLong();
-        return isCurrent(known, now) ? now + known.suspended : lookAgain();
+        return isCurrent(known.look, now) ? now + known.suspended : lookAgain();
     }
 
-    private boolean isCurrent(Look known, long now) {
-        return now - known.awakeAt < LOOK_EVERY && Math.abs(date.getAsLong() - now - known.dateAhead) < RESOLUTION;
+    private boolean isCurrent(Look look, long now) {
+        return now - look.awake() < LOOK_EVERY
+                && Math.abs(date.getAsLong() - now - look.dateAhead()) < Suspends.RESOLUTION;
     }
 
     private synchronized long lookAgain() {
-        Look next = look(last.suspended);
-        long step = next.uptimeAhead - last.uptimeAhead;
-        if (step > 2 * RESOLUTION) {
-            // Rounded up, since a holder may stop early but never late.
-            next = new Look(next.awakeAt, next.dateAhead, next.uptimeAhead, next.suspended + step + 2 * RESOLUTION);
-        }
-        last = next;
-        return awake.getAsLong() + next.suspended;
+        Look next = look();
+        long suspended = last.suspended + suspends.between(last.look, next);
+        last = new Known(next, suspended);
+        return awake.getAsLong() + suspended;
     }
 
     /** A thread that loses its processor between two of the readings would see a step that is none, so it reads again. */
-    private Look look(long suspended) {
+    private Look look() {
         for (int tries = 1; ; tries++) {
-            long now = awake.getAsLong();
-            Look look = new Look(now, date.getAsLong() - now, uptime.getAsLong() - now, suspended);
-            if (awake.getAsLong() - now < RESOLUTION / 2 || tries == TRIES_PER_LOOK) {
+            Look look = new Look(awake.getAsLong(), date.getAsLong(), uptime.getAsLong());
+            if (awake.getAsLong() - look.awake() < Suspends.RESOLUTION / 2 || tries == TRIES_PER_LOOK) {
                 return look;
             }
         }

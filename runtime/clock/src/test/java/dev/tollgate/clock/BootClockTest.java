@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BootClockTest {
     private static final long MS = 1_000_000;
@@ -90,6 +93,38 @@ class BootClockTest {
         assertThat(uptime.getAsLong()).isEqualTo(317_490 * MS);
         Files.writeString(file, "31536000.01 9.00\n");
         assertThat(uptime.getAsLong() / MS).isEqualTo(31_536_000_010L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "317.49", "soon 8678.25"})
+    void aClockWhoseUptimeBecomesUnreadableRunsOnAndCountsSuspends(String text, @TempDir Path folder)
+            throws IOException {
+        Path file = Files.writeString(folder.resolve("uptime"), "317.49 8678.25\n");
+        BootClock byFile = new BootClock(() -> awake, this::date, new Uptime(file.toString()));
+        long from = byFile.read();
+        Files.writeString(file, text);
+        awake += 1000 * MS;
+        assertThat(byFile.read() - from).isEqualTo(1000 * MS);
+        suspended += 60_000 * MS;
+        assertThat(byFile.read() - from).isBetween(61_000 * MS, 61_030 * MS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "1000, 370", "100, 0", "5000, 0"})
+    void aCoarseUptimeGainsNoTimeAndLosesNoSuspend(long stepMs, long offsetMs) {
+        BootClock coarse =
+                new BootClock(() -> awake, this::date, () -> (uptime() / MS / stepMs * stepMs + offsetMs) * MS);
+        long error = coarse.read() - awake;
+        Random dice = new Random(2);
+        int suspends = 0;
+        for (int step = 0; step < 20_000; step++) {
+            awake += dice.nextLong(50 * MS);
+            if (dice.nextInt(2000) == 0) {
+                suspended += dice.nextLong(31 * MS, 10_000 * MS);
+                suspends++;
+            }
+            assertThat(coarse.read() - awake - suspended - error).isBetween(0L, suspends * 30L * MS);
+        }
     }
 
     private long elapsedMs() {
