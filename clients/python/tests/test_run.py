@@ -180,6 +180,36 @@ def test_what_a_command_leaves_running_is_stopped_before_the_query_is_completed(
     assert not lives(daemon)
 
 
+# The second is what sudo does, through pam_limits.
+@pytest.mark.parametrize(("caller", "command"), [("ulimit -x 65536", ":"), (":", "ulimit -S -x hard")])
+def test_a_daemon_without_the_mark_is_stopped(run: Run, caller: str, command: str) -> None:
+    run.words[:0] = ["bash", "-ec", caller + '; exec "$@"', "caller"]
+    run.start("bash", "-ec", f"{command}; {DAEMON}")
+    daemon = run.daemon()
+    until(lambda: run.state() == "completed")
+    assert not lives(daemon)
+
+
+def test_orphans_are_reaped_and_the_callers_own_children_are_left_alone(run: Run) -> None:
+    run.words[:0] = ["bash", "-c", 'sleep 1000 >/dev/null & echo $! >pid; exec "$@"', "caller"]
+    run.output("sh", "-c", '(sleep 0.1 & echo $! >orphan); while [ -e "/proc/$(cat orphan)" ]; do sleep 0.1; done')
+    assert lives(run.daemon())
+
+
+def test_work_that_cannot_be_killed_keeps_its_room(run: Run) -> None:
+    (run.folder / "deny.c").write_text("int kill(int pid, int signal) { return -1; }")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", "deny.so", "deny.c"], cwd=run.folder, check=True)
+    env = {**os.environ, "LD_PRELOAD": str(run.folder / "deny.so")}
+    said = run.folder / "said"
+    process = run.start("sh", "-c", DAEMON, env=env, stderr=run.stack.enter_context(said.open("w")))
+    daemon = run.daemon()
+    until(lambda: "could not be killed" in said.read_text())
+    process.terminate()
+    assert process.wait(LONGEST_WAIT_S) != 0
+    assert (run.state(), lives(daemon)) == ("held", True)
+    run.client.cancel(run.query["id"])
+
+
 def test_ctrl_c_stops_everything_and_cancels(run: Run) -> None:
     process = run.start("sh", "-c", "trap 'exit 0' INT; " + DAEMON + "sleep 1000 & wait")
     daemon = run.daemon()

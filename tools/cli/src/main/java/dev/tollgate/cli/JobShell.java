@@ -17,6 +17,7 @@ import java.util.Objects;
  */
 final class JobShell implements AutoCloseable {
     private static final long POLL_MS = 5;
+    private static final String WAITING_PID = "tollgate.shell.pid";
 
     /** What stays in the file if the shell is killed, as it is with the command by SIGKILL. */
     private static final String KILLED = "137 0";
@@ -42,12 +43,17 @@ final class JobShell implements AutoCloseable {
         Path file = Files.writeString(folder.path().resolve("ending"), KILLED);
         RandomAccessFile ending = new RandomAccessFile(file.toFile(), "r");
         try {
-            Long waiting = Long.getLong("tollgate.shell.pid");
+            Long waiting = Long.getLong(WAITING_PID);
             return new JobShell(waiting == null ? spawn(folder, mark) : wake(waiting, folder, mark), ending);
         } catch (IOException cannot) {
             ending.close();
             throw cannot;
         }
+    }
+
+    /** Whether the launcher has left one. Then this is Linux, and this process runs nothing but the command. */
+    static boolean isWaiting() {
+        return Long.getLong(WAITING_PID) != null;
     }
 
     ProcessHandle process() {

@@ -10,11 +10,15 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A process and its descendants. One that has been seen stays in the family when its parent dies. On Linux, so does one
- * that was never seen, such as a daemon: each inherits the family's mark as its limit on file locks, which the kernel
- * does not enforce, and which neither a new session nor a cleared environment changes. A {@code run} within the
+ * that was never seen, such as a daemon, in two ways. It becomes a child of {@code run}, as {@link Orphans} arranges. And
+ * in case {@code run} is killed, it inherits the family's mark as its limit on file locks, which the kernel does not
+ * enforce, and which neither a new session nor a cleared environment changes. A {@code run} within the
  * family gives its command another mark, which the family takes on from that one's watchdog.
  */
 final class ProcessFamily {
@@ -25,6 +29,7 @@ final class ProcessFamily {
 
     private final Set<ProcessHandle> members = new LinkedHashSet<>();
     private final Set<Long> marks = new HashSet<>();
+    private Supplier<Stream<ProcessHandle>> orphans = Stream::empty;
 
     ProcessFamily(long mark) {
         marks.add(mark);
@@ -38,13 +43,31 @@ final class ProcessFamily {
         members.add(head);
     }
 
+    /** Call it before the command starts. What is under {@code run} by then is its caller's, such as a pipe's reader. */
+    void includeOrphansOf(ProcessHandle run) {
+        Set<ProcessHandle> earlier = run.descendants().collect(Collectors.toSet());
+        orphans = () -> run.children().filter(child -> !earlier.contains(child) && run.isAlive());
+    }
+
+    /** A finite hard limit is too low for a mark. */
+    static boolean canBeMarked() {
+        return read(ProcessHandle.current(), "limits")
+                .lines()
+                .anyMatch(line -> line.matches("Max file locks +\\S+ +unlimited .*"));
+    }
+
     void refresh() {
+        orphans.get().forEach(members::add);
         members.removeIf(ProcessFamily::hasEnded);
         List<ProcessHandle> heads = members.stream()
                 .filter(member -> member.parent().filter(members::contains).isEmpty())
                 .toList();
         heads.forEach(head -> head.descendants().filter(one -> !hasEnded(one)).forEach(members::add));
         members.forEach(member -> Watchdog.markIn(read(member, "cmdline")).ifPresent(marks::add));
+    }
+
+    List<Long> pids() {
+        return members.stream().map(ProcessHandle::pid).toList();
     }
 
     /** Looks at every process of the machine. */

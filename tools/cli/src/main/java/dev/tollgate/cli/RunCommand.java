@@ -83,7 +83,12 @@ final class RunCommand extends ClientCommand {
             ending = new Supervisor(reservation, query.leaseS(), interrupted, this::tell).run(RawArguments.of(command));
         } catch (IOException cannotStart) {
             tell(String.valueOf(cannotStart.getMessage()));
-            ending = new Supervisor.Ending(CANNOT_START, false);
+            ending = Supervisor.Ending.notStarted(CANNOT_START);
+        }
+        if (ending.runsOn()) {
+            // An ending would tell the cluster that the work has stopped.
+            reservation.abandon();
+            return ending.status() != 0 ? ending.status() : REJECTED;
         }
         try {
             BlockingClient.await(ending.finished() ? reservation.complete(null) : reservation.cancel());

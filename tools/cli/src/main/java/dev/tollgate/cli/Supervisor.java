@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import com.sun.jna.LastErrorException;
 import dev.tollgate.client.Reservation;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a command, and sees that nothing which it starts outlives the lease. */
 final class Supervisor {
@@ -16,8 +18,17 @@ final class Supervisor {
     private static final long LONGEST_GRACE_MS = 5000;
     private static final Duration GRACE_AFTER_LOSS = Duration.ofSeconds(1);
 
-    /** {@code finished} is whether the command ran, and ended by itself. */
-    record Ending(int status, boolean finished) {}
+    /**
+     * How the command ended.
+     *
+     * @param finished whether it ran, and ended by itself
+     * @param runsOn whether some of its work could not be stopped
+     */
+    record Ending(int status, boolean finished, boolean runsOn) {
+        static Ending notStarted(int status) {
+            return new Ending(status, false, false);
+        }
+    }
 
     private final Reservation reservation;
     private final Duration grace;
@@ -26,6 +37,7 @@ final class Supervisor {
     private final long mark = ProcessFamily.newMark();
     private final ProcessFamily family = new ProcessFamily(mark);
     private List<String> toldDown = List.of();
+    private @Nullable Orphans orphans;
 
     /** {@code tell} must not block. */
     Supervisor(Reservation reservation, double leaseS, CompletableFuture<?> interrupted, Consumer<String> tell) {
@@ -36,28 +48,50 @@ final class Supervisor {
     }
 
     Ending run(List<byte[]> command) throws IOException, InterruptedException {
+        if (JobShell.isWaiting()) {
+            adoptOrphans();
+        }
         try (JobFolder folder = JobFolder.create();
-                Watchdog watchdog = Watchdog.start(mark, folder);
+                Watchdog watchdog = Watchdog.start(mark, folder, orphans != null);
                 GroupSignals signals = new GroupSignals()) {
             folder.tellDown(toldDown);
             passOnDown(folder);
             if (!mayGoOn(watchdog)) {
                 tell.accept(whyNot() + " The command was not started.");
-                return new Ending(0, false);
+                return Ending.notStarted(0);
             }
             folder.describe(command, reservation.id(), reservation.placement());
             try (JobShell shell = JobShell.start(folder, mark)) {
                 boolean finished = false;
+                boolean stopped;
                 try {
                     watchdog.watch(shell.process());
                     family.add(shell.process());
                     finished = awaitEnd(shell, watchdog, folder, signals);
                 } finally {
-                    stopAll(finished);
+                    stopped = stopAll(finished);
                 }
+                boolean runsOn = !stopped && !outwait(watchdog);
                 JobShell.Exit exit = shell.exit();
-                return new Ending(exit.status(), finished && exit.ran());
+                return new Ending(exit.status(), finished && exit.ran() && !runsOn, runsOn);
             }
+        }
+    }
+
+    private void adoptOrphans() throws IOException {
+        try {
+            orphans = new Orphans();
+            family.includeOrphansOf(ProcessHandle.current());
+        } catch (LinkageError | LastErrorException fault) {
+            String cure = " Put -Djna.tmpdir=FOLDER, where programs may run, in TOLLGATE_JAVA_OPTIONS. ("
+                    + fault.getMessage() + ")";
+            if (!ProcessFamily.canBeMarked()) {
+                throw new IOException(
+                        "The command was not started, since its background work could not be found under this limit on file locks."
+                                + cure,
+                        fault);
+            }
+            tell.accept("Background work that the command starts through sudo will not be found or stopped." + cure);
         }
     }
 
@@ -71,6 +105,9 @@ final class Supervisor {
             }
             if (turn % TURNS_PER_LISTING == 0) {
                 family.refresh();
+            }
+            if (orphans != null) {
+                orphans.reap();
             }
             passOnDown(folder);
         }
@@ -106,15 +143,27 @@ final class Supervisor {
                 .join();
     }
 
-    private void stopAll(boolean commandHasEnded) throws InterruptedException {
+    /** Returns whether all are gone. */
+    private boolean stopAll(boolean commandHasEnded) throws InterruptedException {
         if (commandHasEnded && family.anyLives()) {
             tell.accept("The command has ended. Stopping the processes that it left running.");
         }
         Duration left = reservation.remaining();
         Duration allowed = left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS);
-        if (!family.stop(Collections.min(List.of(grace, allowed)))) {
-            tell.accept("Some of the command's processes could not be killed. They may be another user's.");
+        return family.stop(Collections.min(List.of(grace, allowed)));
+    }
+
+    /** Work that cannot be killed still uses its room. Returns whether it ended while the lease could be kept. */
+    private boolean outwait(Watchdog watchdog) throws InterruptedException {
+        tell.accept("The command's processes " + family.pids() + " could not be killed. They may be another user's."
+                + (mayGoOn(watchdog) ? " Keeping the lease until they end." : ""));
+        while (family.anyLives()) {
+            if (!mayGoOn(watchdog)) {
+                return false;
+            }
+            Thread.sleep(WATCH_MS * TURNS_PER_LISTING);
         }
+        return true;
     }
 
     private void passOnDown(JobFolder folder) {

@@ -46,7 +46,7 @@ final class Watchdog implements AutoCloseable {
     }
 
     /** Returns once it runs, so that a command that is started afterwards is watched from its first moment. */
-    static Watchdog start(long mark, JobFolder folder) throws IOException {
+    static Watchdog start(long mark, JobFolder folder, boolean adoptsOrphans) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
                         "/bin/sh",
                         "-c",
@@ -61,7 +61,9 @@ final class Watchdog implements AutoCloseable {
                         System.getProperty("java.class.path"),
                         Watchdog.class.getName(),
                         Long.toString(mark),
-                        folder.path().toString())
+                        folder.path().toString(),
+                        Boolean.toString(adoptsOrphans),
+                        Long.toString(ProcessHandle.current().pid()))
                 .redirectError(Redirect.DISCARD);
         builder.environment().keySet().removeIf(name -> name.matches(".*JAVA(_TOOL)?_OPTIONS"));
         Process started = builder.start();
@@ -117,6 +119,9 @@ final class Watchdog implements AutoCloseable {
 
     public static void main(String[] arguments) throws InterruptedException {
         ProcessFamily family = new ProcessFamily(Long.parseLong(arguments[0]));
+        if (Boolean.parseBoolean(arguments[2])) {
+            ProcessHandle.of(Long.parseLong(arguments[3])).ifPresent(family::includeOrphansOf);
+        }
         Queue<Long> heads = new ConcurrentLinkedQueue<>();
         AtomicLong untilMs = new AtomicLong(Long.MAX_VALUE);
         AtomicBoolean orphaned = new AtomicBoolean();
