@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -180,6 +181,43 @@ def test_silent_name_servers_hold_up_no_call(node: Node, monkeypatch: pytest.Mon
         assert client.get("q")
     finally:
         over.set()
+
+
+# A call through PyDLL keeps the interpreter's lock. This one lasts until the test writes a byte.
+BUSY = """
+import ctypes, json, sys, tollgate
+
+if "frozen" in sys.argv:
+    sys.frozen = True
+with tollgate.Client(sys.argv[1], token="s3cret", patience_s=300).reserve(json.loads(sys.argv[2])):
+    ctypes.PyDLL(None).read(0, ctypes.create_string_buffer(1), 1)
+"""
+
+
+NEW2060 = pytest.mark.xfail(reason="NEW2060: a frozen program has no stand-in")
+
+
+@pytest.mark.parametrize("kind", ["plain", pytest.param("frozen", marks=NEW2060)])
+def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node, kind: str) -> None:
+    node.remaining_s = 20
+    command = [sys.executable, "-c", BUSY, node.url, json.dumps({**QUERY, "lease_s": node.remaining_s}), kind]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as holder:
+        until(lambda: node.asked)
+        first_promise_over = time.monotonic() + node.remaining_s
+        until(lambda: time.monotonic() > first_promise_over)
+        holder.communicate(b"x", LONGEST_WAIT_S)
+    assert holder.returncode == 0
+    assert {(op, token) for op, *_, token in node.asked} == {
+        (op, "Bearer s3cret") for op in ("PUT", "renew", "complete")
+    }
+
+
+def test_the_stand_in_ends_with_a_killed_holder(node: Node) -> None:
+    program = BUSY.replace("ctypes.PyDLL", "import os; os.kill(os.getpid(), 9); ctypes.PyDLL")
+    command = [sys.executable, "-c", program, node.url, json.dumps(QUERY)]
+    # The stand-in has this pipe too, so the call returns only once that has ended.
+    ended = subprocess.run(command, stderr=subprocess.PIPE, timeout=LONGEST_WAIT_S, check=False)
+    assert (ended.returncode, ended.stderr) == (-signal.SIGKILL, b"")
 
 
 # The main thread is inside a write that never ends when another thread takes the signal.

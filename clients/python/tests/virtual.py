@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 
-from tollgate import Client, _clock, _exits, _nodes
+from tollgate import Client, _clock, _cover, _exits, _nodes
 
 Answer = tuple[int, dict[str, Any]]
 PLACEMENT = {"parts": [], "reserved": {"millicores": {}, "kbps": {}}, "usd": 0}
@@ -68,6 +68,8 @@ class World:
         monkeypatch.setattr(_clock, "now", lambda: self.now)
         monkeypatch.setattr(_clock, "sleep", self.sleep)
         monkeypatch.setattr(_clock, "wait", self._wait)
+        # Another process would have neither this clock nor these nodes.
+        monkeypatch.setattr(_cover, "_send", lambda descriptor: None)
         monkeypatch.setattr(_nodes.Node, "ask", lambda node, *request: self.nodes[node.url.port - 1].ask(*request[:3]))
 
     def __enter__(self) -> World:

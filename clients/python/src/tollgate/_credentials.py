@@ -24,6 +24,11 @@ class Credentials:
     def has_token(self) -> bool:
         return bool(self._token or self._token_file)
 
+    def settings(self) -> list[str | None]:
+        """The arguments with which another process makes the same."""
+        files = [str(file) if file else None for file in (self._token_file, self._ca_file)]
+        return [None if self._token_file else self._token, *files]
+
     def headers(self) -> dict[str, str]:
         with suppress(OSError, ValueError):
             if self._token_file and self._token_file.is_file():

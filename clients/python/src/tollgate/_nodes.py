@@ -120,6 +120,7 @@ class Nodes:
         if not urls:
             raise ValueError("Give the URL of at least one node.")
         self._nodes = [Node(url, credentials) for url in urls]
+        self.settings = {"urls": list(urls), "credentials": credentials.settings()}
 
     def call(self, method: str, path: str, body: object, deadline: float, about: str | None = None) -> Reply:
         """Retries until a reply says something about the outcome. The deadline is by `_clock.now`."""

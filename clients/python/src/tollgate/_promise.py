@@ -3,6 +3,7 @@
 import mmap
 
 from . import _clock
+from ._cover import Cover
 
 TOO_LATE = "The lease could not be renewed in time."
 LONGEST_REASON = 200
@@ -13,14 +14,24 @@ class Promise:
         self._memory = mmap.mmap(-1, 8 + LONGEST_REASON)
         # One aligned word, so that no reader sees half of a write.
         self._until = memoryview(self._memory)[:8].cast("d")
+        self._cover: Cover | None = None
 
     @property
     def until(self) -> float:
-        return self._until[0]
+        own, cover = self._until[0], self._cover
+        return max(own, cover.until) if own and cover else own
 
     @until.setter
     def until(self, time: float) -> None:
         self._until[0] = time
+        if self._cover:
+            self._cover.holder_has(time)
+
+    def cover_by(self, cover: Cover | None) -> None:
+        """The stand-in's renewals count too. It lets go of the lease that it covered before."""
+        earlier, self._cover = self._cover, cover
+        if earlier:
+            earlier.holder_has(0.0)
 
     @property
     def remaining_s(self) -> float:
@@ -33,3 +44,4 @@ class Promise:
     def end(self, why: str) -> None:
         self._memory[8:] = why.encode()[:LONGEST_REASON].ljust(LONGEST_REASON, b"\0")
         self.until = 0.0
+        self.cover_by(None)

@@ -5,7 +5,7 @@ import os
 import threading
 from collections.abc import Callable
 
-from . import _clock
+from . import _clock, _cover
 from ._holders import LEAST_GAP_S, Held, Holders
 from ._promise import TOO_LATE, Promise
 from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
@@ -76,6 +76,7 @@ class Reservation:
             with self._changed:
                 self._lose_if_late()
                 self._take(held)
+                self._call_stand_in()
         except NotAdmitted as refusal:
             if refusal.record.reason == "not_held":
                 with self._changed:
@@ -96,6 +97,7 @@ class Reservation:
 
     def _keep(self) -> None:
         """A renewal can be stuck for longer than the lease, so another thread tells of the loss."""
+        self._call_stand_in()
         self._start(self._renew)
         self._start(self._watch)
 
@@ -153,9 +155,15 @@ class Reservation:
         self._holder = held.holder
         self._resumed_as = record.resumed_by
         self._released = False
-        self._promised_until = held.answer.promised_until
         if not self._over:
-            self._promise.until = self._promised_until
+            self._promise.until = held.answer.promised_until
+            self._promise.cover_by(None)
+
+    def _call_stand_in(self) -> None:
+        with self._changed:
+            if not self._over:
+                order = {"id": self.id, "holder": self._holder, "nodes": self._calls.nodes.settings}
+                self._promise.cover_by(_cover.cover(order, self._promise.until))
 
     def _start(self, action: Callable[[], None]) -> None:
         threading.Thread(target=action, name=f"tollgate {self.id}", daemon=True).start()
@@ -169,7 +177,7 @@ class Reservation:
                     _clock.wait(self._changed, self._renew_at)
                 if not self.may_run:
                     return
-                query_id, deadline = self.id, self._promised_until
+                query_id, deadline = self.id, self._promise.until
             try:
                 answer = self._calls.renew(query_id, deadline)
             except TollgateError as fault:
@@ -189,7 +197,7 @@ class Reservation:
         elif record.resumed_by not in (None, self._holder):
             self._lose(RESUMED)
         elif not self._over:
-            self._promise.until = self._promised_until = max(self._promised_until, promised_until)
+            self._promise.until = max(self._promise.until, promised_until)
             self.down = record.down
 
     def _watch(self) -> None:

@@ -1,0 +1,124 @@
+"""Has another process stand in for this one's renewals, which stop while a call keeps the interpreter's lock."""
+
+import atexit
+import json
+import logging
+import mmap
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from . import _clock
+
+LOG = logging.getLogger(__package__)
+PATIENCE_S = 10
+# Each is one aligned word with one writer, so that no reader sees half of a write.
+HOLDERS_UNTIL, HOLDER_LATE_AT, STAND_INS_UNTIL = range(3)
+TIMES_BYTES = 24
+# It forks, so that a program which waits for all its children does not wait for it.
+START = """
+import os, sys
+if os.fork():
+    os._exit(0)
+sys.path = [*filter(None, sys.path), sys.argv[1]]
+from tollgate._stand_in import main
+main(int(sys.argv[2]))
+"""
+
+_lock = threading.Lock()
+_channel: socket.socket | None = None
+
+
+class Cover:
+    """The memory that a holder and its stand-in share about one lease: three times, and then the order as JSON."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._memory = mmap.mmap(descriptor, 0)
+        self.times = memoryview(self._memory)[:TIMES_BYTES].cast("d")
+
+    @property
+    def order(self) -> Any:
+        return json.loads(self._memory[TIMES_BYTES:])
+
+    @property
+    def until(self) -> float:
+        """0 once the holder has let go."""
+        return self.times[HOLDERS_UNTIL] and max(self.times[HOLDERS_UNTIL], self.times[STAND_INS_UNTIL])
+
+    def holder_has(self, until: float) -> None:
+        """The holder renews after a third of its promise, so at half it is late."""
+        self.times[HOLDER_LATE_AT] = (_clock.now() + until) / 2
+        self.times[HOLDERS_UNTIL] = until
+
+
+def cover(order: dict[str, Any], until: float) -> Cover | None:
+    """None if there can be no stand-in. The holder's own threads renew the lease either way."""
+    try:
+        with _nameless_file() as file:
+            file.write(bytes(TIMES_BYTES) + json.dumps(order).encode())
+            file.flush()
+            made = Cover(file.fileno())
+            made.holder_has(until)
+            _send(file.fileno())
+            return made
+    except (OSError, subprocess.SubprocessError) as fault:
+        LOG.warning("%s is not renewed during a call that keeps the interpreter's lock: %s", order["id"], fault)
+        return None
+
+
+def _nameless_file() -> BinaryIO:
+    """A container may have no folder to write in."""
+    if hasattr(os, "memfd_create"):
+        return os.fdopen(os.memfd_create("tollgate"), "r+b")
+    return tempfile.TemporaryFile()
+
+
+def _send(descriptor: int) -> None:
+    global _channel
+    with _lock:
+        if _channel and _has_ended(_channel):
+            _channel.close()
+            _channel = None
+        _channel = _channel or _start()
+        _channel.settimeout(PATIENCE_S)
+        socket.send_fds(_channel, [b"+"], [descriptor])
+
+
+def _has_ended(channel: socket.socket) -> bool:
+    """The stand-in never writes."""
+    channel.setblocking(False)
+    try:
+        return not channel.recv(1)
+    except BlockingIOError:
+        return False
+    except ConnectionError:
+        return True
+
+
+def _start() -> socket.socket:
+    interpreter = Path(sys.executable or "").name.lower()
+    if os.name != "posix" or hasattr(sys, "frozen") or not interpreter.startswith(("python", "pypy")):
+        raise OSError("No second interpreter can be started here.")
+    ours, its = socket.socketpair()
+    with its:
+        command = [sys.executable, "-SBc", START, str(Path(__file__).absolute().parents[1]), str(os.getpid())]
+        subprocess.run(command, stdin=its.fileno(), stdout=subprocess.DEVNULL, start_new_session=True, check=True)
+    return ours
+
+
+def _forget() -> None:
+    """A stand-in ends with the last copy of its channel, so a forked child keeps none."""
+    global _channel, _lock
+    if _channel:
+        _channel.close()
+    _channel, _lock = None, threading.Lock()
+
+
+atexit.register(_forget)
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget)
