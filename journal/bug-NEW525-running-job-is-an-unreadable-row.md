@@ -1,6 +1,9 @@
-# NEW525. The import calls a running job an unreadable row
+# NEW525. The import called a running job an unreadable row
 
-Status: open
+Status: fixed
 
-A tester that was a model saw it once, and it has no test yet. The manual says that a job with an empty duration and `End=Unknown` is left out.
-By the tester's reading, `reasonToLeaveOut` asks whether the duration's column exists, and not whether it has a value.
+Found by a tester that was a model. A job with an empty duration and `End=Unknown` should be left out.
+
+**Cause.** `reasonToLeaveOut` asked whether the duration's column exists, and not whether it has a value.
+
+**Test.** `DialectsTest.aRunningJobIsLeftOutThoughTheFileHasAColumnOfDurations` failed before.

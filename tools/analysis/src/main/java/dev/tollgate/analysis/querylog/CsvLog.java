@@ -110,7 +110,7 @@ final class CsvLog {
         if (NO_TIME.contains(sheet.optional(row, START))) {
             return "never started";
         }
-        boolean hasDuration = sheet.has(DURATION) || sheet.has(DURATION_MS);
+        boolean hasDuration = text(row, sheet.has(DURATION) ? DURATION : DURATION_MS) != null;
         return !hasDuration && NO_TIME.contains(sheet.optional(row, END)) ? "still running" : null;
     }
 

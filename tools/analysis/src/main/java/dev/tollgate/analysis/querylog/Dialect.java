@@ -37,15 +37,18 @@ record Dialect(char separator, boolean quoted) {
         return quoted && separator != '|';
     }
 
-    /** Whether a row that was read with quotes may really be other cells or several rows, whose text happens to have quotes. */
-    boolean mayHaveJoined(List<String> cells, int headerWidth) {
+    /**
+     * Whether a row that was read with quotes may really be other cells or several rows, whose text happens to have quotes.
+     *
+     * @param leastWidth the fewest cells that a readable row can have
+     */
+    boolean mayHaveJoined(List<String> cells, int leastWidth) {
         if (isOftenUnquoted() && cells.stream().anyMatch(cell -> cell.indexOf(separator) >= 0)) {
             return true;
         }
         List<String> lines =
                 String.join(String.valueOf(separator), cells).lines().toList();
-        // Rows that leave out their last cells are whole too, and so is the row that joining them gives.
-        int whole = Math.min(headerWidth, cells.size());
+        int whole = Math.min(leastWidth, cells.size());
         return lines.size() > 1 && width(lines.get(0)) >= whole && width(lines.get(lines.size() - 1)) >= whole;
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -18,19 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows below a file's header, all cut into cells by one dialect. */
 record Rows(Path file, @Nullable Charset encoding, Dialect dialect, long headerLine) {
+    private static final Pattern ENCLOSED = Pattern.compile("\"[^\"]+\"");
+
     /**
      * The same rows, in the dialect that the whole file shows itself to have. A file that two dialects would cut in
      * different places is refused, since the wrong one would join the cells of different queries.
      */
-    Rows withQuotingLearned(int headerWidth) throws IOException {
+    Rows withQuotingLearned(int leastWidth) throws IOException {
         AtomicLong doubtful = new AtomicLong();
         OptionalLong strayQuote = readUntilStrayQuote((cells, line) -> {
-            if (doubtful.get() == 0 && dialect.mayHaveJoined(cells, headerWidth)) {
+            if (doubtful.get() == 0 && dialect.mayHaveJoined(cells, leastWidth)) {
                 doubtful.set(line);
             }
         });
         if (strayQuote.isPresent()) {
-            return dialect.isOftenUnquoted() ? new Rows(file, encoding, dialect.unquoted(), headerLine) : this;
+            return dialect.isOftenUnquoted() ? withQuotesAsText(strayQuote.getAsLong()) : this;
         }
         if (doubtful.get() > 0) {
             throw new InvalidInputException(
@@ -40,6 +43,21 @@ record Rows(Path file, @Nullable Charset encoding, Dialect dialect, long headerL
                             + " the log with --quotes enclose. If it is text, as in sacct's output, give --quotes text.");
         }
         return this;
+    }
+
+    /** A file that also encloses cells is refused, since {@code "ana"} and {@code ana} would become two tenants. */
+    private Rows withQuotesAsText(long strayQuote) throws IOException {
+        Rows plain = new Rows(file, encoding, dialect.unquoted(), headerLine);
+        plain.forEach((cells, line) -> {
+            if (cells.stream().anyMatch(ENCLOSED.asMatchPredicate())) {
+                throw new InvalidInputException(
+                        "",
+                        "line " + line + " of " + file + " has quotes around a cell, but line " + strayQuote
+                                + " has quotes that are text. Enclose that cell and double its quotes, or give"
+                                + " --quotes text to keep every quote of a log.");
+            }
+        });
+        return plain;
     }
 
     /** Gives each row's cells, and the line on which it begins. */

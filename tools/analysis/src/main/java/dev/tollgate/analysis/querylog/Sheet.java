@@ -114,7 +114,7 @@ final class Sheet {
                         boolean headerIsQuoted = !names.equals(headerCells(line, dialect.unquoted()));
                         return quotes != null || headerIsQuoted
                                 ? sheet
-                                : new Sheet(rows.withQuotingLearned(header.width()), header, columns);
+                                : new Sheet(rows.withQuotingLearned(sheet.leastWidth(required)), header, columns);
                     }
                     if (sheet.positions.size() > (likeliest == null ? 0 : likeliest.positions.size())) {
                         likeliest = sheet;
@@ -221,6 +221,17 @@ final class Sheet {
         return required.stream()
                 .filter(choices -> choices.stream().noneMatch(this::has))
                 .toList();
+    }
+
+    private int leastWidth(List<List<Column>> required) {
+        return 1
+                + required.stream()
+                        .mapToInt(choices -> choices.stream()
+                                .mapToInt(column -> positions.getOrDefault(column.name(), header.width()))
+                                .min()
+                                .orElseThrow())
+                        .max()
+                        .orElse(0);
     }
 
     private boolean isTooWide(Row row) {

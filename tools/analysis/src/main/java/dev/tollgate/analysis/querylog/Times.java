@@ -45,7 +45,7 @@ final class Times {
         if (!date.lookingAt()) {
             return;
         }
-        if (date.group(2).equals(".") || (Integer.parseInt(date.group(1)) > 12 && !mayBeginWithYear(date))) {
+        if (!mayBeginWithYear(date) && (date.group(2).equals(".") || Integer.parseInt(date.group(1)) > 12)) {
             seen.add(DateOrder.DMY);
         } else if (Integer.parseInt(date.group(3)) > 12) {
             seen.add(DateOrder.MDY);

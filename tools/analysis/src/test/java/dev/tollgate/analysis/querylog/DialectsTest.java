@@ -109,6 +109,39 @@ class DialectsTest {
     }
 
     @Test
+    void quotesDoNotJoinAShortRowToALongerOne() {
+        String log = """
+                JobID|JobName|User|Start|End|cpu_s|tables|Comment
+                1|"nightly|ana|%1$s|t
+                2|rollup"|cy|%1$s|t|again
+                """.formatted(TIMES).replace("|", ",");
+        assertThatThrownBy(() -> imported(log, null)).hasMessageContainingAll("line 2 ", "--quotes text");
+    }
+
+    @Test
+    void aFileThatUsesQuotesBothToEncloseAndAsTextIsRefused() throws IOException {
+        String log = """
+                id|start|end|cpu_s|tables|user
+                1|%1$s|t|"ana"
+                2|%1$s|"lake"."orders"|ana
+                """.formatted(TIMES).replace('|', '\t');
+        assertThatThrownBy(() -> imported(log, null)).hasMessageContainingAll("line 2 ", "line 3 ", "--quotes text");
+        assertThat(imported(log, Quotes.TEXT).trace()).hasSize(2);
+    }
+
+    @Test
+    void aRunningJobIsLeftOutThoughTheFileHasAColumnOfDurations() throws IOException {
+        Imported all = imported("""
+                JobID|Start|End|cpu_s|tables|duration_s
+                1|2026-03-02T09:04:00|Unknown|00:00:10|t|
+                2|2026-03-02T09:04:00|Unknown|00:00:10|t|5
+                """, null);
+        assertThat(all.faults()).isEmpty();
+        assertThat(all.trace()).hasSize(1);
+        assertThat(all.leftOut()).isEqualTo(Map.of("still running", 1L));
+    }
+
+    @Test
     void aJobThatALineBreakHasCutIsRefusedInBothPieces() throws IOException {
         Imported all = imported("JobID|Start|End|cpu_s|tables|JobName|User\n1|" + TIMES + "|t|two\nlines|ana\n", null);
         assertThat(all.trace()).isEmpty();
