@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.cli.TrinoCalls.Result;
 import dev.tollgate.testbed.cluster.Poll;
+import dev.tollgate.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -261,6 +262,17 @@ class TrinoResidencyTrial {
         assertThat(trino.runAt("fra", "TABLE hive.open.t UNION ALL TABLE ice.open.rows")
                         .rows())
                 .isEqualTo("[[1],[1]]");
+    }
+
+    @KnownBug("KN3")
+    @Test
+    void aSecondNameThatAnAdministratorMadeIsNotReadElsewhere() throws Exception {
+        trino.runAt(
+                "iad",
+                "CREATE TABLE hive.open.alias (s int) WITH (external_location = 'local:///hr/pay')",
+                USER,
+                "admin");
+        assertThat(trino.runAt("fra", "TABLE hive.open.alias").rows()).doesNotContain("42");
     }
 
     @Test

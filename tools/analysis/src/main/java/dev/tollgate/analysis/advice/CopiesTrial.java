@@ -57,8 +57,8 @@ final class CopiesTrial implements ReplayObserver {
     }
 
     @Override
-    public void decided(TraceLine line, Decision decision, double atS) {
-        bills.add(line, decision);
+    public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
+        bills.add(line, decision, billedUsd);
         if (decision instanceof Decision.Rejection) {
             refused.add(decision.id());
             refusedValue += line.query().value();

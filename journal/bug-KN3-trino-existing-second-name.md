@@ -1,0 +1,14 @@
+# KN3. An existing second name for a restricted Trino table is read anywhere
+
+Status: open
+
+**Found by.** A reviewer, which is a model, reading what [W12](bug-W12-trino-second-names.md) left.
+
+**How it shows.** An administrator or another engine makes an open table over a restricted table's files. A select from it at a forbidden site returns the rows.
+
+**Cause.** The rules know tables by name. Trino shows an access control no table's location, and gives it no way to ask a connector.
+
+**What was weighed.** The router could list every table's location with `SHOW CREATE TABLE`, and refuse to serve while two overlap. That shows neither partitions' locations nor the files in an Iceberg manifest, and needs the router's user to own every table.
+Selecting `"$path"` shows them all, but scans every table, and is out of date as soon as another engine writes. Nothing was built. Only the storage can be sure: give each site's cluster no credentials for files that it may not read.
+
+**Test.** `TrinoResidencyTrial.aSecondNameThatAnAdministratorMadeIsNotReadElsewhere`, which is expected to fail.
