@@ -17,6 +17,9 @@ public record TraceLine(
         double runsS,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant time,
         Query query) {
+    /** An {@code atS} from this on is taken for a Unix time. */
+    public static final double LEAST_UNIX_TIME_S = 1e8;
+
     private static final double MAX_S = 1e10;
 
     public TraceLine {

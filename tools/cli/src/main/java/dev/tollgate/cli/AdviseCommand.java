@@ -152,7 +152,7 @@ final class AdviseCommand extends ClientCommand {
                                 queries,
                                 total(advice, Advice.Effect::firstFillGb),
                                 total(advice, Advice.Effect::firstFillUsd))));
-        boolean monthly = advice.spanS() >= Advice.WHOLE_DAY_S;
+        boolean monthly = advice.bearsMonth();
         double months = monthly ? 1 : advice.spanS() / (30 * 86_400);
         TextTable outcomes = new TextTable(
                 "",

@@ -28,7 +28,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "load", description = "Sends a trace to a running cluster, renews and completes, and audits.")
 final class LoadCommand extends ClientCommand {
-    private static final double LEAST_UNIX_TIME_S = 1e8;
 
     @Option(names = "--trace", required = true, paramLabel = "FILE", description = "Queries as JSON Lines.")
     Path trace = Path.of("");
@@ -106,7 +105,7 @@ final class LoadCommand extends ClientCommand {
 
     private TraceLine sinceStart(TraceLine line) {
         if (Double.isNaN(startS)) {
-            startS = line.atS() < LEAST_UNIX_TIME_S ? 0 : line.atS();
+            startS = line.atS() < TraceLine.LEAST_UNIX_TIME_S ? 0 : line.atS();
         }
         return new TraceLine(line.atS() - startS, line.runsS(), line.time(), line.query());
     }

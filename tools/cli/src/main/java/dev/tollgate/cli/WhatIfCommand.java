@@ -98,7 +98,10 @@ final class WhatIfCommand implements Callable<Integer> {
     @Nullable
     Path edited;
 
-    @Option(names = "--edited-catalog", paramLabel = "FILE", description = "An edited catalog, as from advise.")
+    @Option(
+            names = "--edited-catalog",
+            paramLabel = "FILE",
+            description = "An edited catalog, as from advise. Needs --catalog.")
     @Nullable
     Path editedCatalog;
 
@@ -119,6 +122,10 @@ final class WhatIfCommand implements Callable<Integer> {
                             .filter(Objects::nonNull)
                             .toList());
         }
+        if (editedCatalog != null && catalog == null) {
+            throw new InvalidInputException(
+                    "--edited-catalog", "needs --catalog, which says what copies and rules there are today.");
+        }
         ReportScenario before = ReportScenario.of(
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
@@ -130,6 +137,12 @@ final class WhatIfCommand implements Callable<Integer> {
         List<TraceLine> lines = Replay.read(trace, Estate.of(before.topology()));
         Comparison comparison = new Comparison(lines, Progress::say);
         ReportScenario after = edit(before, lines);
+        before.checkFeeds();
+        after.checkFeeds();
+        if (!before.unsizedCopies().equals(after.unsizedCopies())) {
+            Progress.say(
+                    "The edit changes copies of a table with no gb_per_day. Their upkeep is unknown, and is left out.");
+        }
         if (after.equals(before)) {
             Progress.say("The edits give what the estate has already.");
         }

@@ -211,6 +211,73 @@ class TrueFiguresTest {
         assertThat(admittedBeforeAndAfter(open, open)).as("a query's own rule").containsExactly(0, 0);
     }
 
+    @Test
+    void aReplacementIsBilledOnlyForWhatWasNotPaidUnderAnyPolicy() throws IOException {
+        String whole = TRANSFER.replace("\"cores\": 1", "\"cores\": 80");
+        String rest = "\"replaces\": \"q0\", " + whole.replace("80", "60").replace("\"gb\": 10", "\"gb\": 8");
+        write("", 2, index -> line(index, index, index == 0 ? whole : rest));
+        for (JsonNode run :
+                report("replay", "--compare=tollgate,fair", "--today=fair").get("runs")) {
+            assertThat(run.at("/summary/admitted").asInt()).isEqualTo(2);
+            assertThat(run.at("/summary/usd").asDouble()).isCloseTo(1, within(1e-6));
+            assertThat(run.at("/periods/0/usd").asDouble()).isCloseTo(1, within(1e-6));
+        }
+    }
+
+    @Test
+    void aCopyWithNoRouteIsFedByTheCheapest() throws IOException {
+        write("", 3, index -> line(index, 20 * index, TRANSFER));
+        Path catalog = catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 50}");
+        Path edited = Files.writeString(
+                folder.resolve("edited.yaml"), Files.readString(catalog) + "\ncopies: [{table: t, site: b, days: 2}]");
+        assertThat(whatIf("--catalog=" + catalog, "--edited-catalog=" + edited)
+                        .at("/runs/0/upkeep_usd_per_day")
+                        .asDouble())
+                .isCloseTo(5, within(1e-6));
+    }
+
+    @Test
+    void anEditedCatalogIsNotComparedWithNone() throws IOException {
+        write("", 3, index -> line(index, 20 * index, TRANSFER));
+        assertThat(onTrace("what-if", "--edited-catalog=" + catalog("{name: t, sites: [a], gb: 10}")))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aCopyThatItsLinkCannotKeepCurrentIsRefused() throws IOException {
+        write("", 3, index -> line(index, 20 * index, TRANSFER));
+        String catalog = "--catalog=" + catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 2000000}");
+        assertThat(onTrace("what-if", catalog, "--copy=t=b:2")).isEqualTo(2);
+        assertThat(onTrace("what-if", catalog, "--copy=t=b:2", "--gbps=a,b=200"))
+                .isZero();
+    }
+
+    @Test
+    void adviceSaysThatOneTransferBearsNoMonth() throws IOException {
+        Path catalog = catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 1}");
+        write("", 30, hour -> line(hour, 3600 * hour, hour == 0 ? TRANSFER : WHOLE_SITE));
+        assertThat(advise(catalog).get("notes").toString()).contains("cannot bear a figure for a month");
+        write("", 30, hour -> line(hour, 3600 * hour, TRANSFER));
+        assertThat(advise(catalog).path("bears_month").asBoolean()).isTrue();
+    }
+
+    @Test
+    void whatTrafficWouldCostIncludesWhatItsBudgetRefused() throws IOException {
+        write("{name: etl, max_monthly_usd: 12}", 25, hour -> line(hour, 3600 * hour, TRANSFER));
+        JsonNode month = whatIf("--servers=a=11").at("/totals/1");
+        assertThat(month.at("/overruns/0/wanted_usd").asDouble()).isCloseTo(25 * 30, within(1e-3));
+        assertThat(month.get("usd").asDouble()).isCloseTo(12, within(1e-6));
+    }
+
+    @Test
+    void aFewMinutesSizeNoBudget() throws IOException {
+        write("{name: etl, max_daily_usd: 2}", 10, index -> line(index, 20 * index, TRANSFER));
+        JsonNode changes =
+                report("replay", "--compare=tollgate", "--today=tollgate").get("changes");
+        assertThat(changes.get("tried").toString()).doesNotContain("max_daily_usd");
+        assertThat(changes.path("too_short_for_budget").asBoolean()).isTrue();
+    }
+
     private List<Integer> admittedBeforeAndAfter(Path catalog, Path edited) throws IOException {
         JsonNode runs =
                 whatIf("--catalog=" + catalog, "--edited-catalog=" + edited).get("runs");

@@ -12,6 +12,7 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,6 +31,9 @@ final class Lane implements Watcher {
     private final Outages outages;
     private final Outcomes outcomes;
     private final Map<String, Submitter> undecided = new HashMap<>();
+    /** Admitted queries that a loss may yet stop. */
+    private final Map<String, Submitter> exposed = new LinkedHashMap<>();
+
     private final List<Note> notes = new ArrayList<>();
     private int arriving;
     private long running;
@@ -69,6 +73,11 @@ final class Lane implements Watcher {
         });
     }
 
+    void suffer(Loss loss) {
+        outages.begin(loss);
+        List.copyOf(exposed.values()).forEach(Submitter::stopIfHit);
+    }
+
     void failOver() {
         for (ReplicaGroup group : world.ownGroups()) {
             group.leader().resign();
@@ -95,11 +104,12 @@ final class Lane implements Watcher {
         if (event instanceof Event.Admit admit) {
             running++;
             note(all -> all.reserved(admit.decision()));
-            decided(admit.decision());
+            decided(admit.decision(), admit.billedUsd());
         } else if (event instanceof Event.Reject reject) {
-            decided(reject.decision());
+            decided(reject.decision(), 0);
         } else if (event instanceof Event.Release release) {
             running--;
+            exposed.remove(release.id());
             note(all -> all.released(release.id()));
             if (release.cause() == Lease.State.EXPIRED && !outages.any()) {
                 note(all -> all.tally().addLostLease());
@@ -134,13 +144,17 @@ final class Lane implements Watcher {
         }
     }
 
-    private void decided(Decision decision) {
+    private void decided(Decision decision, double billedUsd) {
         Submitter submitter = undecided.remove(decision.id());
         if (submitter == null && outages.any()) {
             return;
         }
         requireNonNull(submitter, "an ID was decided twice");
         submitter.noteDecided(decision);
-        note(all -> all.decided(submitter, decision));
+        note(all -> all.decided(submitter, decision, billedUsd));
+        if (outages.any() && decision instanceof Decision.Admission) {
+            exposed.put(decision.id(), submitter);
+            scheduler.after(0, submitter::stopIfHit);
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.replay;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.TraceLine;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -24,6 +25,17 @@ public record Loss(String name, double atS, double forS, boolean crashes) {
         }
         return new Loss(
                 parts.group(1), Double.parseDouble(parts.group(2)), Double.parseDouble(parts.group(3)), crashes);
+    }
+
+    /** In a trace of Unix times, a time that is none counts from the first arrival. */
+    double beginsAtS(double firstArrivalS) {
+        boolean relative = firstArrivalS >= TraceLine.LEAST_UNIX_TIME_S && atS < TraceLine.LEAST_UNIX_TIME_S;
+        return relative ? firstArrivalS + atS : atS;
+    }
+
+    InvalidInputException missesTheTrace(String how) {
+        return new InvalidInputException(
+                option(crashes), "has a loss of " + name + " that " + how + ". Give a time within the trace.");
     }
 
     /** A site's name wins over a region's. */

@@ -1,6 +1,8 @@
 package dev.tollgate.replay;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.RoundTrips;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
@@ -10,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Puts a replay's losses into force, and elects new leaders for the cells that they hit. */
 final class Outages {
@@ -38,6 +41,23 @@ final class Outages {
 
     int crashesOf(int site) {
         return crashes[site];
+    }
+
+    /** Whether a site that those amounts are at has crashed, or a link has lost an end or is cut. */
+    boolean takeAnyOf(Placement.Reserved needs) {
+        return !inForce.isEmpty()
+                && Stream.concat(needs.millicores().keySet().stream(), needs.kbps().keySet().stream())
+                        .map(name -> estate.resource(estate.resourceIndex(name)))
+                        .anyMatch(resource -> inForce.stream().anyMatch(loss -> takes(loss, resource)));
+    }
+
+    private boolean takes(Loss loss, Resource resource) {
+        int[] lost = loss.sites(estate);
+        boolean from = Arrays.stream(lost).anyMatch(site -> site == resource.from());
+        boolean to = resource.kind() == Resource.Kind.LINK
+                ? Arrays.stream(lost).anyMatch(site -> site == resource.to())
+                : from;
+        return loss.crashes() ? from || to : from != to;
     }
 
     void begin(Loss loss) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param meanDelayS the mean wait of those
  * @param reasons how many were rejected for each reason
  * @param leasesLost leases that ran out under a running query whose client lived
- * @param interrupted running queries that were stopped, since a site or link of their placement was down
+ * @param interrupted running queries that were stopped, since a site or link of their placement, or their client's site, was down
  * @param fromLostSites queries that are in no other figure, since their client's site was down
  * @param timeliness null if no query has a deadline
  */
@@ -78,7 +78,7 @@ public record ReplaySummary(
         }
         String rare = (delayed == 0 ? "" : "delayed   %13$,d queries by over 2 s, and by %14$,.1f s on average%n")
                 + (leasesLost == 0 ? "" : "lost      %10$,d leases, which could not be renewed in time%n")
-                + (interrupted == 0 ? "" : "stopped   %11$,d running queries whose placement was down%n")
+                + (interrupted == 0 ? "" : "stopped   %11$,d running queries whose placement or client was down%n")
                 + (fromLostSites == 0 ? "" : "left out  %12$,d queries of sites that were down%n");
         return String.format(
                         Locale.ROOT,

@@ -75,6 +75,10 @@ public record Timeliness(
             }
         }
 
+        void credit(double alreadyPaidUsd) {
+            usd -= alreadyPaidUsd;
+        }
+
         public Timeliness sum() {
             return new Timeliness(
                     missed,

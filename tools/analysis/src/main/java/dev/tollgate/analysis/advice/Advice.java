@@ -16,6 +16,7 @@ import java.util.Map;
  * @param upkeepGbps by directed link
  * @param queries how many were replayed
  * @param spanS for how much time those stand
+ * @param bearsMonth false if the trace says too little of a month. The figures for one then only serve to compare.
  */
 public record Advice(
         List<Entry> copies,
@@ -27,6 +28,7 @@ public record Advice(
         Map<String, Double> upkeepGbps,
         long queries,
         double spanS,
+        boolean bearsMonth,
         List<String> notes) {
     /** Less than this shows nothing of the daily cycle. A day's log starts after midnight and ends before the next. */
     public static final double WHOLE_DAY_S = 23 * 3600;

@@ -22,7 +22,13 @@ import java.util.stream.Stream;
 
 /** Writes up the chosen copies and their trials as {@link Advice}. */
 record AdviceFindings(
-        Graph graph, Catalog catalog, List<TraceLine> trace, double spanS, double usdWeight, double diskGb) {
+        Graph graph,
+        Catalog catalog,
+        Excerpt excerpt,
+        List<TraceLine> trace,
+        double spanS,
+        double usdWeight,
+        double diskGb) {
     private static final MathContext DIGITS = new MathContext(4);
     private static final int NAMES_SHOWN = 5;
 
@@ -33,6 +39,10 @@ record AdviceFindings(
     Advice advice(
             List<Chosen> chosen, List<Copy> spared, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
+        if (spanS >= Advice.WHOLE_DAY_S && !bearsMonth(today)) {
+            notes.add("One transfer or one pause is over a tenth of the trace, so it cannot bear a figure for a month."
+                    + " The copies pay for themselves only if such traffic recurs. Use a longer trace.");
+        }
         List<Copy> unsized = Copying.unsized(catalog);
         boolean afresh = unsized.size() == catalog.copies().size();
         if (!unsized.isEmpty()) {
@@ -61,11 +71,13 @@ record AdviceFindings(
                 chosen, Stream.concat(unsized.stream(), spared.stream()).toList(), today, fitted, predicted, notes);
     }
 
-    /** A copy that has no route seems to need no upkeep, so then a higher bill alone shows nothing. */
     boolean isWorse(CopiesTrial trial, CopiesTrial today) {
-        boolean upkeepIsKnown = catalog.copies().stream()
-                .noneMatch(copy -> copy.route().isEmpty() && Copying.gbPerDay(catalog, copy) > 0);
-        return loss(trial) > loss(today) && (upkeepIsKnown || refusedValue(trial) > refusedValue(today));
+        return loss(trial) > loss(today);
+    }
+
+    private boolean bearsMonth(CopiesTrial today) {
+        return spanS >= Advice.WHOLE_DAY_S
+                && excerpt.arrivals().bearAMonth(today.summary.usd(), today.bills.largestUsd());
     }
 
     static boolean fits(Catalog tables, double diskGb) {
@@ -114,6 +126,7 @@ record AdviceFindings(
                 feeds,
                 trace.size(),
                 spanS,
+                bearsMonth(today),
                 notes);
     }
 
@@ -138,7 +151,9 @@ record AdviceFindings(
                 rounded(perDay(fitted.gbRead(copy.table(), copy.site()))),
                 copy.days() * gbPerDay,
                 rounded(Copying.gbps(gbPerDay)),
-                rounded(MONTH_DAYS * gbPerDay * Copying.usdPerGb(graph.estate, copy.route())),
+                rounded(MONTH_DAYS
+                        * gbPerDay
+                        * Copying.usdPerGb(graph.estate, Copying.feedRoute(graph, catalog, copy))),
                 fillRoute,
                 fillGb,
                 rounded(fillGb * Copying.usdPerGb(graph.estate, fillRoute)));
@@ -181,6 +196,15 @@ record AdviceFindings(
             notes.add(("The queries stand for only %,.0f s. The choice of copies, and each figure for a day or a month,"
                             + " assume that such traffic goes on day and night.")
                     .formatted(spanS));
+        }
+        if (excerpt.isSample()) {
+            notes.add(
+                    "The trace is too long to replay whole, so the figures are estimates from slices of ten minutes.");
+        }
+        Set<String> missed = excerpt.missedTables();
+        if (!missed.isEmpty()) {
+            notes.add("The slices miss some kinds of read of these tables, whose copies therefore stay if they fit: "
+                    + some(missed));
         }
         if (!unsized.isEmpty()) {
             notes.add("These tables have no gb_per_day in the catalog, and so get no new copy: " + some(unsized));

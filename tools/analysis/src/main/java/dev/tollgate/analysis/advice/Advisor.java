@@ -40,6 +40,7 @@ public final class Advisor {
     private final ReplayOptions options;
     private final Consumer<String> progress;
     private final Graph graph;
+    private final Excerpt excerpt;
     private final List<TraceLine> trace;
     private final double spanS;
     private final double usdWeight;
@@ -49,7 +50,7 @@ public final class Advisor {
     public Advisor(
             Topology topology,
             Catalog catalog,
-            Excerpt excerpt,
+            Excerpt given,
             double diskGb,
             ReplayOptions options,
             Consumer<String> progress) {
@@ -59,6 +60,7 @@ public final class Advisor {
         this.options = options;
         this.progress = progress;
         graph = new Graph(Estate.of(topology));
+        excerpt = given.orWholeIfUnlike();
         trace = excerpt.lines().stream()
                 .map(line -> Copying.applyTo(line, catalog))
                 .toList();
@@ -68,6 +70,7 @@ public final class Advisor {
 
     public Advice advise() {
         Replay.refuseDeadlines(trace, Estate.of(topology));
+        Copying.checkFeeds(graph.estate, catalog);
         Map<String, Dataset> datasets = Dataset.readBy(trace, catalog, diskGb);
         if (datasets.isEmpty()) {
             throw new InvalidInputException(
@@ -95,10 +98,10 @@ public final class Advisor {
         for (int part = 0; part < PARTS; part++) {
             byOtherParts.add(selectWithout(priced, part));
         }
-        AdviceFindings findings = new AdviceFindings(graph, catalog, trace, spanS, usdWeight, diskGb);
+        AdviceFindings findings = new AdviceFindings(graph, catalog, excerpt, trace, spanS, usdWeight, diskGb);
         List<CopiesTrial> checks = check(chosen, byOtherParts, List.of());
         Catalog advised = with(chosen);
-        List<Copy> spared = new SparedCopies(catalog, advised, diskGb)
+        List<Copy> spared = new SparedCopies(graph.estate, catalog, advised, diskGb, excerpt.missedTables())
                 .choose(rounds.get(0), more -> findings.isWorse(checks.get(0), trial(List.of(with(advised, more)))));
         List<CopiesTrial> last = spared.isEmpty() ? checks : check(chosen, byOtherParts, spared);
         return findings.advice(chosen, spared, rounds.get(0), last.get(0), last.get(1));

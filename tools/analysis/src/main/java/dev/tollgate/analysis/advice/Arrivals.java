@@ -15,6 +15,9 @@ public final class Arrivals {
     /** A shorter pause is under a hundredth of a day. */
     private static final double LEAST_PAUSE_S = 600;
 
+    /** One query's bill, or one gap between arrivals, that is more of the whole than this says too much about it. */
+    private static final double MOST_OF_ONE = 0.1;
+
     private record Pause(double fromS, double toS) {
         double seconds() {
             return toS - fromS;
@@ -39,8 +42,10 @@ public final class Arrivals {
         lastS = atS;
     }
 
-    public double longestPauseS() {
-        return longestPauseS;
+    /** Whether a bill can be scaled to a month: they cover a day, and no one pause or query's bill is a large part. */
+    public boolean bearAMonth(double usd, double largestUsd) {
+        double spanS = lastS - firstS;
+        return spanS >= Advice.WHOLE_DAY_S && longestPauseS <= MOST_OF_ONE * spanS && largestUsd <= MOST_OF_ONE * usd;
     }
 
     /**

@@ -14,6 +14,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -122,11 +123,7 @@ public final class Copying {
                     "The catalog gives no gb_per_day for " + table
                             + ", so the copy's upkeep is unknown. Add it, or 0.");
         }
-        List<String> route = new Graph(estate).cheapestRoute(entry.sites(), site, entry.allowedSites());
-        if (route.isEmpty()) {
-            throw new InvalidInputException(
-                    "", "No route within its allowed_sites brings " + table + " to " + site + ".");
-        }
+        List<String> route = cheapestRoute(new Graph(estate), catalog, table, site);
         List<Copy> copies = new ArrayList<>(catalog.copies());
         copies.removeIf(
                 copy -> copy.site().equals(site) && catalog.copiesOf(table).contains(copy));
@@ -160,17 +157,62 @@ public final class Copying {
     }
 
     public static double upkeepUsdPerDay(Estate estate, Catalog catalog) {
+        Graph graph = new Graph(estate);
         return catalog.copies().stream()
-                .mapToDouble(copy -> gbPerDay(catalog, copy) * usdPerGb(estate, copy.route()))
+                .mapToDouble(copy -> gbPerDay(catalog, copy) * usdPerGb(estate, feedRoute(graph, catalog, copy)))
                 .sum();
     }
 
     static Map<String, Double> gbPerDayByLink(Estate estate, Catalog catalog) {
         Map<String, Double> feeds = new TreeMap<>();
+        Graph graph = new Graph(estate);
         for (Copy copy : catalog.copies()) {
-            links(estate, copy.route()).forEach(link -> feeds.merge(link.name(), gbPerDay(catalog, copy), Double::sum));
+            links(estate, feedRoute(graph, catalog, copy))
+                    .forEach(link -> feeds.merge(link.name(), gbPerDay(catalog, copy), Double::sum));
         }
         return feeds;
+    }
+
+    /** New data must reach a copy somehow, so one that names no route is taken to have the cheapest. */
+    static List<String> feedRoute(Graph graph, Catalog catalog, Copy copy) {
+        return copy.route().isEmpty() && gbPerDay(catalog, copy) > 0
+                ? cheapestRoute(graph, catalog, copy.table(), copy.site())
+                : copy.route();
+    }
+
+    private static List<String> cheapestRoute(Graph graph, Catalog catalog, String table, String site) {
+        Catalog.Table entry = requireNonNull(catalog.entryOf(table));
+        List<String> route = graph.cheapestRoute(entry.sites(), site, entry.allowedSites());
+        if (route.isEmpty()) {
+            throw new InvalidInputException(
+                    "", "No route within its allowed_sites brings " + table + " to " + site + ".");
+        }
+        return route;
+    }
+
+    /** Throws an {@link InvalidInputException} if a link cannot carry the feeds on it, so that a copy would fall behind. */
+    public static void checkFeeds(Estate estate, Catalog catalog) {
+        gbPerDayByLink(estate, catalog).forEach((link, gbPerDay) -> {
+            if (!carries(estate, link, gbPerDay)) {
+                throw new InvalidInputException(
+                        "copies",
+                        String.format(
+                                Locale.ROOT,
+                                "need %.3g Gbit/s of the link %s to stay current, which is more than it has. Speed it up, or remove or reroute a copy.",
+                                gbps(gbPerDay),
+                                link));
+            }
+        });
+    }
+
+    static boolean feedsFit(Estate estate, Catalog catalog) {
+        return gbPerDayByLink(estate, catalog).entrySet().stream()
+                .allMatch(feed -> carries(estate, feed.getKey(), feed.getValue()));
+    }
+
+    private static boolean carries(Estate estate, String link, double gbPerDay) {
+        return gbps(gbPerDay) * 1e6
+                <= estate.resource(estate.resourceIndex(link)).capacity();
     }
 
     static double gbps(double gbPerDay) {
@@ -204,7 +246,7 @@ public final class Copying {
     }
 
     /** The copies of tables that have no gb_per_day. Their disk and upkeep are unknown, so advice leaves them be. */
-    static List<Copy> unsized(Catalog catalog) {
+    public static List<Copy> unsized(Catalog catalog) {
         return catalog.copies().stream()
                 .filter(copy -> requireNonNull(catalog.entryOf(copy.table())).gbPerDay() == null)
                 .toList();

@@ -8,7 +8,9 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,6 +21,7 @@ import java.util.TreeMap;
  */
 public final class Excerpt {
     private static final double SLICE_S = 600;
+    private static final long SLICES_PER_DAY = 144;
     private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
     /** In queries on a dozen sites. */
@@ -38,6 +41,12 @@ public final class Excerpt {
     private final double effortPerS;
     private final Arrivals arrivals = new Arrivals();
     private final TreeMap<Long, Slice> slices = new TreeMap<>();
+    private final Reads reads = new Reads();
+    private final boolean keepsAll;
+
+    /** The whole trace, while it has few enough queries to keep in memory. Empty after that. */
+    private List<TraceLine> all = new ArrayList<>();
+
     /** Slices of this rank or more are left out. */
     private double cutRank = 1;
 
@@ -49,9 +58,14 @@ public final class Excerpt {
     private double lastKeptS;
 
     public Excerpt(Estate estate) {
+        this(estate, false);
+    }
+
+    private Excerpt(Estate estate, boolean whole) {
         this.estate = estate;
         hasBudgets = estate.topology().tenants().stream()
                 .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
+        keepsAll = whole || hasBudgets;
         effortPerQuery = 0.6 + estate.siteCount() / 30.0;
         // Every two cells exchange news of every resource, whether or not a query comes.
         effortPerS = 5 + estate.cellCount() * estate.resourceCount() / 30.0;
@@ -62,6 +76,12 @@ public final class Excerpt {
         firstS = queries++ == 0 ? line.atS() : firstS;
         double busyS = queries == 1 ? 0 : Math.min(line.atS(), busyUntilS + LONGEST_LULL_S) - lastS;
         arrivals.add(line.atS());
+        reads.add(line.query());
+        if (queries * effortPerQuery <= MOST_EFFORT) {
+            all.add(line);
+        } else {
+            all = List.of();
+        }
         lastS = line.atS();
         busyUntilS = Math.max(busyUntilS, line.atS() + line.runsS());
         long index = (long) ((line.atS() - firstS) / SLICE_S);
@@ -69,7 +89,7 @@ public final class Excerpt {
             return;
         }
         Slice slice = slices.computeIfAbsent(index, unused -> new Slice());
-        double more = hasBudgets ? 0 : effortPerQuery + effortPerS * Math.min(busyS, SLICE_S);
+        double more = keepsAll ? 0 : effortPerQuery + effortPerS * Math.min(busyS, SLICE_S);
         slice.lines.add(line);
         slice.effort += more;
         effort += more;
@@ -88,6 +108,30 @@ public final class Excerpt {
         return queries;
     }
 
+    /** This, unless its slices read other tables than the trace does. Then the whole trace, if memory allows. */
+    Excerpt orWholeIfUnlike() {
+        if (!isSample() || all.isEmpty() || reads.areLike(sampledReads(), sampledShare())) {
+            return this;
+        }
+        Excerpt whole = new Excerpt(estate, true);
+        all.forEach(whole::add);
+        return whole;
+    }
+
+    boolean isSample() {
+        return cutRank < 1 || effort > MOST_EFFORT;
+    }
+
+    /** The slices cannot show that a copy of one of these is not needed. */
+    Set<String> missedTables() {
+        return isSample() ? reads.tablesMissedBy(sampledReads(), sampledShare()) : Set.of();
+    }
+
+    /** Of the whole trace. */
+    Arrivals arrivals() {
+        return arrivals;
+    }
+
     /** The slices end to end. */
     public List<TraceLine> lines() {
         if (hasBudgets) {
@@ -96,6 +140,7 @@ public final class Excerpt {
                     .toList();
         }
         List<TraceLine> lines = new ArrayList<>();
+        Set<String> ids = new HashSet<>();
         double shiftS = firstS;
         double idleFromS = 0;
         long next = 0;
@@ -107,7 +152,13 @@ public final class Excerpt {
                 shiftS = Math.max(shiftS, line.atS() - idleFromS - LONGEST_LULL_S);
                 double atS = Math.max(
                         lines.isEmpty() ? 0 : lines.get(lines.size() - 1).atS(), line.atS() - shiftS);
-                lines.add(new TraceLine(atS, line.runsS(), line.query()));
+                // The query that it replaces may be in a slice that was left out.
+                boolean orphaned = isSample()
+                        && line.query().replaces() != null
+                        && !ids.contains(line.query().replaces());
+                ids.add(line.query().id());
+                lines.add(
+                        new TraceLine(atS, line.runsS(), orphaned ? line.query().withReplaces(null) : line.query()));
                 idleFromS = Math.max(idleFromS, atS + longestStayS(line));
             }
         }
@@ -124,6 +175,16 @@ public final class Excerpt {
         return effort > MOST_EFFORT ? spanS() : keptS(lastS - firstS + arrivals.missingPauseS());
     }
 
+    private Reads sampledReads() {
+        Reads sampled = new Reads();
+        slices.values().forEach(slice -> slice.lines.forEach(line -> sampled.add(line.query())));
+        return sampled;
+    }
+
+    private double sampledShare() {
+        return spanS() / Math.max(1, lastS - firstS);
+    }
+
     private double keptS(double endS) {
         double spanS = 0;
         for (long index = 0; index * SLICE_S < endS; index++) {
@@ -138,8 +199,12 @@ public final class Excerpt {
         return rules.maxWaitS(query) + line.runsS();
     }
 
-    /** From 0 to 1. The slices below any rank are evenly spread, and in step with no hour or day. */
+    /**
+     * From 0 to 1. The slices below any rank are evenly spread. A day has a Fibonacci number of them, which would give its
+     * minutes the same ranks each day, so each day skips a step.
+     */
     private static double rank(long index) {
-        return index * GOLDEN_RATIO % 1;
+        long step = index + index / SLICES_PER_DAY;
+        return step * GOLDEN_RATIO % 1;
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.analysis.advice;
 
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
+import dev.tollgate.model.Estate;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,12 +11,16 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The catalog's copies that stay though they were not chosen. One with no route for its feed never is, however busy. */
-record SparedCopies(Catalog catalog, Catalog advised, double diskGb) {
+/**
+ * The catalog's copies that stay though they were not chosen. One with no route for its feed never is, however busy.
+ *
+ * @param missedTables those with reads that no replay has seen
+ */
+record SparedCopies(Estate estate, Catalog catalog, Catalog advised, double diskGb, Set<String> missedTables) {
     /** Each takes a replay. The least read copies share the last. */
     private static final int MOST_TRIALS = 16;
 
-    /** Those that today's queries read, that fit, and with which the advice does better. */
+    /** Of those that fit, the ones with which the advice does better, and the ones that the replays cannot judge. */
     List<Copy> choose(CopiesTrial today, Predicate<List<Copy>> helps) {
         Comparator<Copy> byUse = Comparator.comparingDouble(copy -> -today.gbRead(copy.table(), copy.site()));
         List<Copy> read = catalog.copies().stream()
@@ -29,8 +34,10 @@ record SparedCopies(Catalog catalog, Catalog advised, double diskGb) {
                 .filter(some -> helps.test(withSources(some)))
                 .flatMap(List::stream)
                 .toList();
+        Stream<Copy> unjudged = catalog.copies().stream()
+                .filter(copy -> isDropped(copy) && missedTables.contains(Catalog.normal(copy.table())));
         List<Copy> spared = List.of();
-        for (Copy copy : helpful) {
+        for (Copy copy : Stream.concat(helpful.stream(), unjudged).distinct().toList()) {
             List<Copy> more = Stream.concat(spared.stream(), Stream.of(copy)).toList();
             spared = fit(more) ? more : spared;
         }
@@ -44,7 +51,8 @@ record SparedCopies(Catalog catalog, Catalog advised, double diskGb) {
     private boolean fit(List<Copy> more) {
         List<Copy> all = Stream.concat(advised.copies().stream(), withSources(more).stream())
                 .toList();
-        return AdviceFindings.fits(catalog.withCopies(all), diskGb);
+        return AdviceFindings.fits(catalog.withCopies(all), diskGb)
+                && Copying.feedsFit(estate, catalog.withCopies(all));
     }
 
     /** With the dropped copies that feed them, in the catalog's order. */

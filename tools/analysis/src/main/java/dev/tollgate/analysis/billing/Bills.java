@@ -28,6 +28,9 @@ public final class Bills {
         double work;
         double usd;
 
+        /** What the queries that the budget refused in the replay would have cost. */
+        double refusedUsd;
+
         void add(TraceLine line, double billUsd) {
             queries++;
             value += line.query().value();
@@ -36,23 +39,37 @@ public final class Bills {
         }
     }
 
+    /** {@code unpaidShare} is of the queries that the replay admitted. */
+    private record Shortfall(Totals.Overrun overrun, double unpaidShare) {}
+
     private final Estate estate;
     private final Sum offered = new Sum();
 
     /** The admitted queries that cost money, by the name of their tenant's limits. */
     private final Map<String, Sum> billed = new TreeMap<>();
 
+    private double largestUsd;
+
     public Bills(Estate estate) {
         this.estate = estate;
     }
 
-    public void add(TraceLine line, Decision decision) {
+    public void add(TraceLine line, Decision decision, double billedUsd) {
         offered.add(line, 0);
-        if (decision instanceof Decision.Admission admission
-                && admission.placement().usd() > 0) {
-            billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum())
-                    .add(line, admission.placement().usd());
+        largestUsd = Math.max(largestUsd, billedUsd);
+        if (billedUsd > 0) {
+            sumOf(line).add(line, billedUsd);
+        } else if (decision instanceof Decision.Rejection rejection) {
+            rejection.blockedBy().stream()
+                    .filter(blocker -> BillingPeriod.of(blocker.resource()) != null)
+                    .findFirst()
+                    .ifPresent(budget -> sumOf(line).refusedUsd += budget.needed() / 1e6);
         }
+    }
+
+    /** The largest bill of one query. */
+    public double largestUsd() {
+        return largestUsd;
     }
 
     /** The replay itself has kept to the budgets. */
@@ -77,18 +94,18 @@ public final class Bills {
         List<Totals.Overrun> overruns = new ArrayList<>();
         for (var tenant : billed.entrySet()) {
             Sum sum = tenant.getValue();
-            Totals.Overrun tightest = Stream.of(BillingPeriod.values())
-                    .map(period -> overrun(tenant.getKey(), period, sum, tracesPerMonth))
+            Shortfall tightest = Stream.of(BillingPeriod.values())
+                    .map(period -> shortfall(tenant.getKey(), period, sum, tracesPerMonth))
                     .filter(Objects::nonNull)
-                    .max(Comparator.comparingDouble(Bills::unpaidShare))
+                    .min(Comparator.comparingDouble(one -> one.overrun.budgetUsd() / one.overrun.wantedUsd()))
                     .orElse(null);
             if (tightest != null) {
-                double unpaid = unpaidShare(tightest);
+                double unpaid = tightest.unpaidShare;
                 usd -= unpaid * sum.usd;
                 queries += unpaid * sum.queries;
                 value += unpaid * sum.value;
                 work += unpaid * sum.work;
-                overruns.add(tightest);
+                overruns.add(tightest.overrun);
             }
         }
         return new Totals(
@@ -99,16 +116,20 @@ public final class Bills {
                 overruns);
     }
 
-    private Totals.@Nullable Overrun overrun(String tenant, BillingPeriod period, Sum sum, double tracesPerMonth) {
+    private @Nullable Shortfall shortfall(String tenant, BillingPeriod period, Sum sum, double tracesPerMonth) {
         Double budgetUsd = period.capOf(estate.rulesOf(tenant));
-        double wantedUsd = tracesPerMonth * sum.usd / (period == BillingPeriod.DAY ? MONTH_DAYS : 1);
-        return budgetUsd == null || wantedUsd <= budgetUsd * (1 + ROUNDING)
-                ? null
-                : new Totals.Overrun(tenant, period, budgetUsd, wantedUsd, (1 - budgetUsd / wantedUsd) * sum.value);
+        double traces = tracesPerMonth / (period == BillingPeriod.DAY ? MONTH_DAYS : 1);
+        double wantedUsd = traces * (sum.usd + sum.refusedUsd);
+        if (budgetUsd == null || wantedUsd <= budgetUsd * (1 + ROUNDING)) {
+            return null;
+        }
+        double unpaidShare = sum.usd == 0 ? 0 : Math.max(0, 1 - budgetUsd / (traces * sum.usd));
+        return new Shortfall(
+                new Totals.Overrun(tenant, period, budgetUsd, wantedUsd, unpaidShare * sum.value), unpaidShare);
     }
 
-    private static double unpaidShare(Totals.Overrun overrun) {
-        return 1 - overrun.budgetUsd() / overrun.wantedUsd();
+    private Sum sumOf(TraceLine line) {
+        return billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum());
     }
 
     private static double percent(double part, double whole) {

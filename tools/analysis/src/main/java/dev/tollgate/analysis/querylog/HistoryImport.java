@@ -1,11 +1,11 @@
 package dev.tollgate.analysis.querylog;
 
-import dev.tollgate.analysis.advice.TableNames;
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.replay.ReplaySummary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,22 +22,14 @@ import java.util.regex.Pattern;
 
 /**
  * Turns the cells' histories into one trace. A query arrives at its decision, and a refused one runs as planned. One that
- * was resized or moved is still one query, which runs until its last replacement ends.
+ * was resized or moved has a line for each admission, since no one demand has both its bill and its cores.
  */
 public final class HistoryImport implements Closeable {
     /** One admission of a query, and how long it ran. */
-    private record Stage(Event.Admit admit, double runsS) {
-        long tables() {
-            Query query = admit.query();
-            return query.inputs().stream()
-                    .filter(input -> !TableNames.of(query, input).isEmpty())
-                    .count();
-        }
-    }
+    private record Stage(Event.Admit admit, double runsS) {}
 
-    /** A trace has one demand for each query. A replacement may ask only for the rest of the work, and so miss tables. */
-    private static final Comparator<Stage> MOST_TYPICAL =
-            Comparator.comparingLong(Stage::tables).thenComparingDouble(Stage::runsS);
+    /** A max_wait_s of 0 would stand for the tenant's default. */
+    private static final double NO_WAIT_S = 0.001;
 
     private record Running(List<Stage> earlier, Event.Admit admit) {
         List<Stage> endedAfter(double runsS) {
@@ -76,7 +67,9 @@ public final class HistoryImport implements Closeable {
                 && reject.query() != null
                 && reject.query().replaces() == null
                 && !reject.decision().reason().equals(Reasons.CANCELLED)) {
-            add(reject.query(), reject.time(), reject.query().durationS());
+            // A refusal that time might have cured came at the end of the query's wait.
+            Query refused = reject.decision().retryable() ? reject.query().withMaxWaitS(NO_WAIT_S) : reject.query();
+            add(refused, reject.time(), refused.durationS());
         }
     }
 
@@ -116,29 +109,33 @@ public final class HistoryImport implements Closeable {
         }
     }
 
+    /** Only a running query can be replaced, so each stage but the last runs on while the next is being decided. */
     private void addReleased() {
-        if (!released.isEmpty()) {
-            Event.Admit first = released.get(0).admit();
-            Query typical = Collections.max(released, MOST_TYPICAL).admit().query();
-            add(
-                    typical.withReplaces(null)
-                            .withId(first.id())
-                            .withMaxWaitS(first.query().maxWaitS()),
-                    first.time(),
-                    released.stream().mapToDouble(Stage::runsS).sum());
-            released = List.of();
+        for (int index = 0; index < released.size(); index++) {
+            Stage stage = released.get(index);
+            double overlapS = index + 1 < released.size() ? ReplaySummary.PROMPT_S : 0;
+            // Stages of one millisecond keep their order.
+            add(stage.admit.query(), stage.admit.time().plusNanos(index), stage.runsS + overlapS);
         }
+        released = List.of();
     }
 
-    /** A replay founds its cells anew, so an ID's number of a cell moves before its site: {@code q@b:1} becomes {@code q=1@b}. */
     private void add(Query asked, Instant time, double runsS) {
-        Query query = asked.withId(NUMBERED_CELL.matcher(asked.id()).replaceFirst("=$2$1"));
+        String replaces = asked.replaces();
+        Query query = asked.withReplaces(null)
+                .withId(withoutCell(asked.id()))
+                .withReplaces(replaces == null ? null : withoutCell(replaces));
         long atNanos = Duration.between(Instant.EPOCH, time).toNanos();
         try {
             rows.add(new Row(query.id(), atNanos, 0, queries++, runsS, Json.bytes(query)));
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }
+    }
+
+    /** A replay founds its cells anew, so an ID's number of a cell moves before its site: {@code q@b:1} becomes {@code q=1@b}. */
+    private static String withoutCell(String id) {
+        return NUMBERED_CELL.matcher(id).replaceFirst("=$2$1");
     }
 
     private static double secondsBetween(Instant start, Instant end) {

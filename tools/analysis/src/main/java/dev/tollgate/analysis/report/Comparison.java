@@ -2,7 +2,6 @@ package dev.tollgate.analysis.report;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.analysis.advice.Advice;
 import dev.tollgate.analysis.advice.Arrivals;
 import dev.tollgate.analysis.billing.Bills;
 import dev.tollgate.analysis.billing.Totals;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays one trace in several scenarios, on all cores, and gathers what a report needs. */
 public final class Comparison {
-    /** One query's bill, or one gap between arrivals, that is more of the whole than this says too much about it. */
-    private static final double MOST_OF_ONE = 0.1;
-
     private static final List<Double> ADMISSION_USD = List.of(0.1, 1.0, 10.0, 100.0, 1000.0);
 
     private final List<TraceLine> trace;
@@ -85,7 +81,8 @@ public final class Comparison {
         Report.Changes changes = new Report.Changes(
                 remedies.best(after),
                 remedies.toTry().stream().map(Remedy::description).toList(),
-                remedies.tooShortForWait());
+                remedies.tooShortForWait(),
+                remedies.tooShortForBudget());
         List<Report.Setting> tradeOff = settings.entrySet().stream()
                 .map(setting -> new Report.Setting(
                         setting.getKey(), after.apply(setting.getValue()).totals()))
@@ -110,9 +107,9 @@ public final class Comparison {
         Arrivals arrivals = new Arrivals();
         trace.forEach(line -> arrivals.add(line.atS()));
         double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
-        if (periods.spanS() < Advice.WHOLE_DAY_S
-                || arrivals.longestPauseS() > MOST_OF_ONE * periods.spanS()
-                || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
+        double largestUsd =
+                runs.stream().mapToDouble(Recording.Run::largestUsd).max().orElseThrow();
+        if (!arrivals.bearAMonth(usd, largestUsd)) {
             return null;
         }
         return Bills.MONTH_S / (periods.spanS() + arrivals.missingPauseS());

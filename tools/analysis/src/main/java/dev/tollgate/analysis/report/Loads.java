@@ -25,14 +25,14 @@ final class Loads {
         this.originS = originS;
     }
 
-    void admitted(TraceLine line, Placement placement, double atS) {
+    void admitted(TraceLine line, Placement placement, double billedUsd, double atS) {
         Placement.Reserved needs = placement.reserved();
         needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
         needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
         for (BillingPeriod period : BillingPeriod.values()) {
             String budget = period.budgetName(tenantOf(line));
             if (estate.resourceIndex(budget) != Estate.NONE) {
-                add(wanted, budget, line, atS, Math.round(placement.usd() * 1e6));
+                add(wanted, budget, line, atS, Math.round(billedUsd * 1e6));
             }
         }
         forEachHeld(line, placement, (load, amount) -> load.add(atS, atS + line.runsS(), amount));

@@ -73,5 +73,9 @@ record Obstacle(
         Kind(double scale) {
             this.scale = scale;
         }
+
+        boolean isBudget() {
+            return this == DAILY_BUDGET || this == MONTHLY_BUDGET;
+        }
     }
 }

@@ -56,11 +56,11 @@ final class Obstacles {
     }
 
     /** Decisions come in order of time. */
-    void add(TraceLine line, Decision decision, double atS) {
+    void add(TraceLine line, Decision decision, double billedUsd, double atS) {
         if (decision instanceof Decision.Rejection rejection) {
             refused(line, rejection, atS);
         } else if (decision instanceof Decision.Admission admission) {
-            loads.admitted(line, admission.placement(), atS);
+            loads.admitted(line, admission.placement(), billedUsd, atS);
         }
     }
 

@@ -75,7 +75,6 @@ public final class Recording implements ReplayObserver {
     private final Fills fills;
     private final double[][] priceSums;
     private final int[] samples;
-    private double largestUsd;
     private double refusedValue;
     private double refusedValueSquares;
     private long admittedAfterEnd;
@@ -100,14 +99,14 @@ public final class Recording implements ReplayObserver {
     }
 
     @Override
-    public void decided(TraceLine line, Decision decision, double atS) {
-        also.decided(line, decision, atS);
-        obstacles.add(line, decision, atS);
-        bills.add(line, decision);
+    public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
+        also.decided(line, decision, billedUsd, atS);
+        obstacles.add(line, decision, billedUsd, atS);
+        bills.add(line, decision, billedUsd);
         if (decision instanceof Decision.Admission admission) {
             admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
             fills.admitted(admission.placement(), atS, atS + line.runsS());
-            count(line, true, admission.placement().usd());
+            count(line, true, billedUsd);
         } else {
             count(line, false, 0);
         }
@@ -122,7 +121,6 @@ public final class Recording implements ReplayObserver {
         byTenant.merge(line.query().tenant(), count, Count::plus);
         refusedValue += count.refusedValue();
         refusedValueSquares += count.refusedValue() * count.refusedValue();
-        largestUsd = Math.max(largestUsd, usd);
     }
 
     @Override
@@ -151,7 +149,7 @@ public final class Recording implements ReplayObserver {
                 summary,
                 bills,
                 upkeepUsdPerDay,
-                largestUsd,
+                bills.largestUsd(),
                 refusedValue == 0 ? 0 : Math.sqrt(refusedValueSquares) / refusedValue,
                 admittedAfterEnd,
                 obstacles.shortestWaitS(),

@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.analysis.advice.Advice;
 import dev.tollgate.analysis.billing.Totals;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,12 +35,17 @@ final class Remedies {
     private final List<Remedy> together;
 
     private final boolean tooShortForWait;
+    private final boolean tooShortForBudget;
     private final double refusedPercent;
     private final double leastGain;
 
     Remedies(ReportScenario now, Recording.Run run, Totals totals, double spanS, @Nullable Double tracesPerMonth) {
         List<Obstacle> obstacles = withOverruns(run.obstacles(), totals, tracesPerMonth);
+        // A budget that lasted such a trace would run out soon after it.
+        tooShortForBudget = spanS < Advice.WHOLE_DAY_S
+                && obstacles.stream().anyMatch(obstacle -> obstacle.kind().isBudget());
         obstacles.stream()
+                .filter(obstacle -> !(tooShortForBudget && obstacle.kind().isBudget()))
                 .filter(obstacle ->
                         obstacle.blame() >= LEAST_BLAME_SHARE * obstacles.get(0).blame())
                 .limit(OBSTACLES_TRIED)
@@ -66,6 +72,10 @@ final class Remedies {
         singles.forEach(sizes -> all.addAll(sizes.remedies()));
         all.addAll(together);
         return all;
+    }
+
+    boolean tooShortForBudget() {
+        return tooShortForBudget;
     }
 
     boolean tooShortForWait() {

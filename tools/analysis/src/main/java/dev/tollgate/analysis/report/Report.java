@@ -39,8 +39,9 @@ public record Report(
      *
      * @param best the best first
      * @param tooShortForWait whether a wait might help, but was not tried
+     * @param tooShortForBudget likewise, a higher budget
      */
-    public record Changes(List<Change> best, List<String> tried, boolean tooShortForWait) {}
+    public record Changes(List<Change> best, List<String> tried, boolean tooShortForWait, boolean tooShortForBudget) {}
 
     /**
      * A change that helps.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.analysis.advice.Copying;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Copy;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
@@ -103,6 +104,18 @@ public record ReportScenario(
     /** What the feeds of the catalog's copies cost. */
     public double upkeepUsdPerDay() {
         return catalog == null ? 0 : Copying.upkeepUsdPerDay(Estate.of(topology), catalog);
+    }
+
+    /** Throws an {@link InvalidInputException} if its links cannot keep its copies current. */
+    public void checkFeeds() {
+        if (catalog != null) {
+            Copying.checkFeeds(Estate.of(topology), catalog);
+        }
+    }
+
+    /** Those whose upkeep is unknown. */
+    public Set<Copy> unsizedCopies() {
+        return catalog == null ? Set.of() : Set.copyOf(Copying.unsized(catalog));
     }
 
     /** How many of the queries have allowed sites of their own that are fewer than the catalog's. */

@@ -219,6 +219,9 @@ function showChanges() {
     );
   }
   if (changes.too_short_for_wait) section.append(note("The trace is too short to show whether waiting would help."));
+  if (changes.too_short_for_budget) {
+    section.append(note("A budget ran out, but the trace is too short to size it. That takes 23 hours of traffic."));
+  }
   const links = subject.obstacles.filter((one) => one.kind === "LINK");
   const onLinks = sum(links.map((one) => one.blame)) / sum(subject.periods.map((one) => one.refused_value));
   // A full site has full links out of it, so they are not blamed where the trials find a larger site the best cure.

@@ -230,6 +230,47 @@ class AdvisorTest {
         }
     }
 
+    @Test
+    void aNightlyJobHasItsTrueWeightAtAnyTimeOfDay() {
+        for (int slice = 0; slice < 144; slice++) {
+            Excerpt excerpt = weekWithAJobAt(600 * slice, 300).orWholeIfUnlike();
+            long nights = excerpt.lines().stream()
+                    .filter(line -> line.query().id().startsWith("night"))
+                    .count();
+            assertThat(nights * 86_400 / excerpt.spanS()).as("slice %d", slice).isCloseTo(1, within(0.12));
+        }
+    }
+
+    @Test
+    void aCopyStaysIfTheSlicesMissItsReads() {
+        Copy nightly = new Copy("cold", "c", 7, List.of("a", "c"));
+        Excerpt excerpt = IntStream.range(0, 144)
+                .mapToObj(slice -> weekWithAJobAt(600 * slice, 0.6))
+                .filter(one ->
+                        one.lines().stream().noneMatch(line -> line.query().id().startsWith("night")))
+                .findFirst()
+                .orElseThrow();
+        Advice advice = new Advisor(
+                        TRIANGLE, TABLES.withCopies(List.of(nightly)), excerpt, 10_000, options(), line -> {})
+                .advise();
+        assertThat(advice.dropped()).isEmpty();
+        assertThat(advice.notes()).anyMatch(note -> note.contains("stay if they fit: cold"));
+    }
+
+    /** One small query after another keeps the estate busy. */
+    private static Excerpt weekWithAJobAt(int secondOfDay, double gb) {
+        Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
+        Query small = reads(index -> "hot").get(0).query();
+        Query job = small.withInputs(List.of(new Input("cold", List.of("a"), gb, 1, 0, true, null, null, 1)));
+        for (int atS = 0; atS < 7 * 86_400; atS += 300) {
+            excerpt.add(new TraceLine(atS, 300, small.withId("q" + atS)));
+            if (atS % 86_400 == secondOfDay) {
+                excerpt.add(new TraceLine(atS, 10, job.withId("night" + atS)));
+            }
+        }
+        return excerpt;
+    }
+
     private static Advice advise(Topology topology, Catalog catalog, List<TraceLine> trace, double diskGb) {
         Excerpt excerpt = new Excerpt(Estate.of(topology));
         trace.forEach(excerpt::add);

@@ -59,6 +59,6 @@ class BillsTest {
     private static void admit(Bills bills, String tenant, double usd) {
         Query query = Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant);
         Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), usd);
-        bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1));
+        bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1), usd);
     }
 }

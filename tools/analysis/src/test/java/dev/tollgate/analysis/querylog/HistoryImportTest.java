@@ -29,7 +29,7 @@ class HistoryImportTest {
     Path folder;
 
     @Test
-    void aResizedQueryIsOneQueryAtTheSizeThatItHeldLongest() throws IOException {
+    void aResizedQueryHasEachOfItsSizesInTurn() throws IOException {
         List<TraceLine> trace = trace(
                 admit(0, query("small", "t", 1)),
                 admit(1, query("other", "t", 3)),
@@ -46,13 +46,25 @@ class HistoryImportTest {
         assertThat(trace)
                 .extracting(
                         line -> line.query().id(),
-                        TraceLine::atS,
+                        line -> Math.rint(line.atS() * 1000) / 1000,
                         TraceLine::runsS,
                         line -> line.query().cores())
                 .containsExactly(
-                        tuple("small", 0.0, 45.0, 50.0),
+                        tuple("small", 0.0, 4.0, 1.0),
                         tuple("other", 1.0, 5.0, 3.0),
+                        tuple("large", 2.0, 40.0, 50.0),
+                        tuple("last", 40.0, 5.0, 2.0),
                         tuple("refused", 60.0, 10.0, 7.0));
+        assertThat(trace)
+                .extracting(line -> line.query().replaces())
+                .containsExactly(null, null, "small", "large", null);
+    }
+
+    @Test
+    void aRefusedQueryHasUsedUpItsOwnWaitOrItsTenants() throws IOException {
+        assertThat(trace(reject(0, query("own", "t", 1).withMaxWaitS(20)), reject(1, query("tenants", "t", 1))))
+                .extracting(line -> line.query().maxWaitS())
+                .containsExactly(0.001, 0.001);
     }
 
     @Test
@@ -64,7 +76,7 @@ class HistoryImportTest {
                 admit(1, query("rest", "output#0", 0).withLabels(spark).withReplaces("scan")));
         assertThat(trace)
                 .extracting(line -> line.query().inputs().get(0).name(), TraceLine::runsS)
-                .containsExactly(tuple("orders#0", 100.0));
+                .containsExactly(tuple("orders#0", 3.0), tuple("output#0", 99.0));
     }
 
     @Test

@@ -134,8 +134,13 @@ class TraceImportTest {
 
     @Test
     void aDateWithDotsHasItsDayFirstOnlyIfItCannotBeginWithItsYear() throws IOException {
-        assertThat(read("a.csv", HEADER + "a,26.03.17 23:59,1,1,hive.web.x,t\n").faults()).singleElement().asString().contains("--date-order");
-        assertThat(read("b.csv", HEADER + "a,01.03.2026 23:59,1,1,hive.web.x,t\n").faults()).isEmpty();
+        assertThat(read("a.csv", HEADER + "a,26.03.17 23:59,1,1,hive.web.x,t\n").faults())
+                .singleElement()
+                .asString()
+                .contains("--date-order");
+        assertThat(read("b.csv", HEADER + "a,01.03.2026 23:59,1,1,hive.web.x,t\n")
+                        .faults())
+                .isEmpty();
     }
 
     @Test

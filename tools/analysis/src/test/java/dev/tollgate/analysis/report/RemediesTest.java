@@ -69,7 +69,7 @@ class RemediesTest {
                         Stream.of(new Decision.Blocker("hub", 64_000, 0)))
                 .toList();
         Recording recording = new Recording(Estate.of(STAR), Periods.of(List.of(line)), ReplayObserver.NONE);
-        recording.decided(line, new Decision.Rejection("q", "no_capacity", true, null, blockers, ""), 0);
+        recording.decided(line, new Decision.Rejection("q", "no_capacity", true, null, blockers, ""), 0, 0);
         return recording.finish("now", ALL_REFUSED, 0);
     }
 }

@@ -36,10 +36,11 @@ class ReportTest {
         Recording recording = new Recording(
                 Estate.of(new Topology(List.of(new Site("a", "r", 1, 8)), List.of())), periods, ReplayObserver.NONE);
         Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), 2.5);
-        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 10.5);
+        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 2.5, 10.5);
         recording.decided(
                 trace.get(1),
                 new Decision.Rejection("q", "congested", true, null, List.of(new Decision.Blocker("a", 1, 0)), ""),
+                0,
                 13);
         recording.sampled(10.2, priced(0.25));
         recording.sampled(10.7, priced(0.75));
@@ -55,7 +56,7 @@ class ReportTest {
                         runs,
                         List.of(Bills.overTrace(summary, 3, 0)),
                         "p",
-                        new Report.Changes(List.of(), List.of(), false),
+                        new Report.Changes(List.of(), List.of(), false, false),
                         List.of(),
                         bound)
                 .html();
