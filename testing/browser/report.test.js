@@ -137,11 +137,12 @@ test("tells a share of the queries from a share of their value", async () => {
   assert.match(await page.innerText("#changes li"), /from 50% to 0% of queries, and from 10% to 0% of the value/);
 });
 
-test("names a spent budget, in dollars, and raises only that", async () => {
+test("names a spent budget, in dollars, and does not size it by two minutes", async () => {
   const page = await open("budget");
   assert.match(await page.innerText("#reasons li b"), /^100%: Its tenant's budget/);
   assert.match(await page.innerText("#enlarge"), /daily budget of .*\s+48\s+\$0\.12/);
-  assert.match(await page.innerText("#changes li"), /^Raise the max_daily_usd .* from 0\.12 to /);
+  assert.match(await page.innerText("#changes"), /the trace is too short to size it/);
+  assert.equal(await page.locator("#changes li").count(), 0);
 });
 
 test("keeps a month's bill to a budget that the trace does not spend", async () => {

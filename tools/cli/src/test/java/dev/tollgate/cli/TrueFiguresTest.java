@@ -270,6 +270,17 @@ class TrueFiguresTest {
     }
 
     @Test
+    void aDailyBudgetIsRaisedToAWholeDaysCostThoughTheTraceBeginsAtNoon() throws IOException {
+        write("{name: etl, max_daily_usd: 7}", 25, hour -> line(hour, 3600 * (12 + hour), TRANSFER));
+        JsonNode report = report("replay", "--compare=tollgate", "--today=tollgate");
+        assertThat(report.at("/totals/0/overruns/0/wanted_usd").asDouble()).isCloseTo(25, within(1e-3));
+        assertThat(report.at("/changes/best")).hasSize(1);
+        assertThat(report.at("/changes/best/0/description").asText()).startsWith("Raise the max_daily_usd");
+        assertThat(report.at("/changes/best/0/trial/totals/refused_percent").asDouble())
+                .isZero();
+    }
+
+    @Test
     void aFewMinutesSizeNoBudget() throws IOException {
         write("{name: etl, max_daily_usd: 2}", 10, index -> line(index, 20 * index, TRANSFER));
         JsonNode changes =
