@@ -19,30 +19,54 @@ import java.util.OptionalInt;
 final class ExposedFiles implements Origin {
     private final ExposedFolders folders;
     private final WorkerExecutor disk;
+    private final Digests digests;
 
-    ExposedFiles(List<ExposedFolder> folders, WorkerExecutor disk) {
+    private record Found(Path file, FileVersion version) {}
+
+    ExposedFiles(List<ExposedFolder> folders, WorkerExecutor disk, Digests digests) {
         this.folders = new ExposedFolders(folders);
         this.disk = disk;
+        this.digests = digests;
     }
 
     @Override
     public Future<Content> open(Read read) {
-        return disk.executeBlocking(() -> content(folders.find(read), read), false);
+        return find(read).compose(found -> disk.executeBlocking(() -> content(found.file, found.version, read), false));
+    }
+
+    /** Of the file that a read within this site names. */
+    Future<CopyView> describe(Read read) {
+        return find(read).compose(found -> disk.executeBlocking(() -> CopyView.of(found.file, found.version), false));
     }
 
     Future<List<String>> folderFaults() {
         return disk.executeBlocking(folders::faults, false);
     }
 
-    private Content content(ExposedFolders.Found found, Read read) throws IOException, InterruptedException {
+    private Future<Found> find(Read read) {
+        return disk.executeBlocking(() -> ownCopy(read), false)
+                .compose(own -> FileVersion.needsDigest(read.headers())
+                        ? digests.of(own.file, own.version.stamps())
+                                .map(digest -> new Found(own.file, own.version.withDigest(digest)))
+                        : Future.succeededFuture(own));
+    }
+
+    private Found ownCopy(Read read) throws IOException, InterruptedException {
+        ExposedFolders.Found found = folders.find(read);
         Path file = found.file();
-        FileVersion version = new FileVersion(found.immutable() ? FileStamps.of(file) : FileStamps.settled(file));
+        FileStamps stamps = found.immutable() ? FileStamps.of(file) : FileStamps.settled(file);
+        return new Found(
+                file, FileVersion.ofOwnCopy(stamps, read.route().sites().get(0)));
+    }
+
+    private Content content(Path file, FileVersion version, Read read) throws IOException {
         long size = version.stamps().size();
         Map<String, String> headers = new HashMap<>(
                 Map.of("ETag", version.etag(), "Last-Modified", version.lastModified(), "Content-Length", "" + size));
         OptionalInt failed = version.failedCondition(read.headers());
         if (failed.orElse(0) == 412) {
-            throw new ReadRefusal(412, "The file has changed. Read it again from its start.");
+            throw new ReadRefusal(
+                    412, "The file has changed, or this copy of it is another version. Read it again from its start.");
         } else if (failed.isPresent()) {
             return new Content(failed.getAsInt(), headers, Body.EMPTY);
         }

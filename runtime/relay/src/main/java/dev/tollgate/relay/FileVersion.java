@@ -1,20 +1,51 @@
 package dev.tollgate.relay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tollgate.relay.hop.Read;
 import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One state of a file, and how it meets a request's conditions, as in RFC 9110, section 13. */
+/**
+ * One state of a file, and how it meets a request's conditions, as in RFC 9110, section 13.
+ *
+ * @param mark what ends its ETag, since other bytes can have the same time and size. It is the digest of the contents, which
+ *     every equal copy shares, or else its {@link #ownMark}.
+ */
 @SuppressWarnings("JavaUtilDate")
-record FileVersion(FileStamps stamps) {
-    /** It leaves out what differs between copies, since one input's requests may go to several. */
+record FileVersion(FileStamps stamps, String site, String mark) {
+    private static final Pattern DIGEST_MARK = Pattern.compile("-\\p{XDigit}{64}\"");
+
+    static FileVersion ofOwnCopy(FileStamps stamps, String site) {
+        return new FileVersion(stamps, site, ownMark(stamps, site));
+    }
+
+    FileVersion withDigest(String digest) {
+        return new FileVersion(stamps, site, digest);
+    }
+
+    /** Names this one copy in this one state, without reading it. */
+    private static String ownMark(FileStamps stamps, String site) {
+        UUID hash = UUID.nameUUIDFromBytes((site + stamps).getBytes(UTF_8));
+        return HexFormat.of().toHexDigits(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
+    }
+
+    /** Whether the reader's next request may reach another copy, or this one has a condition that only a digest can meet. */
+    static boolean needsDigest(Map<String, String> headers) {
+        return !headers.containsKey(Read.ONE_COPY) || headers.values().stream().anyMatch(DIGEST_MARK.asPredicate());
+    }
+
     String etag() {
         return "\"" + Long.toHexString(stamps.modified().to(TimeUnit.NANOSECONDS)) + "-"
-                + Long.toHexString(stamps.size()) + "\"";
+                + Long.toHexString(stamps.size()) + "-" + mark + "\"";
     }
 
     String lastModified() {
@@ -40,12 +71,18 @@ record FileVersion(FileStamps stamps) {
     @Nullable
     String range(Map<String, String> headers) {
         String wanted = headers.get("If-Range");
-        return wanted == null || wanted.equals(etag()) ? headers.get("Range") : null;
+        return wanted == null || isNamedBy(wanted) ? headers.get("Range") : null;
     }
 
     private boolean isAmong(String etags) {
         return etags.equals("*")
-                || Stream.of(etags.split(",", -1)).map(String::strip).anyMatch(etag()::equals);
+                || Stream.of(etags.split(",", -1)).map(String::strip).anyMatch(this::isNamedBy);
+    }
+
+    /** The mark alone decides, since copies of the same bytes may keep their times with other precision. */
+    private boolean isNamedBy(String etag) {
+        return etag.startsWith("\"")
+                && (etag.endsWith("-" + mark + "\"") || etag.endsWith("-" + ownMark(stamps, site) + "\""));
     }
 
     private boolean isLaterThan(Date date) {

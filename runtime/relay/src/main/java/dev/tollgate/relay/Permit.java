@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Permit {
     final String id;
     final String tenant;
+
     final Traffic traffic;
     final Slots.Owner owner;
 
@@ -58,6 +59,11 @@ final class Permit {
             stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, traffic.chargedBytes())));
             opening.incrementAndGet();
             return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally());
+        }
+
+        /** The site whose copy it reads. */
+        String origin() {
+            return links.isEmpty() ? site : links.get(0).from;
         }
 
         void opened(long bytes) {
@@ -105,7 +111,15 @@ final class Permit {
         });
     }
 
-    /** The route that is furthest behind its share, and then the main route, for a read that is too large for that. */
+    /** For a look at this site's own files, which moves no byte. */
+    ReadRoute withinSite() {
+        return ReadRoute.of(id, tenant, List.of(new ReadRoute.Stop(site, null, 0, null)));
+    }
+
+    /**
+     * The route that is furthest behind its share. Then comes the main route, for a read that is too large for that, and one to
+     * each other copy, for a version that these lack.
+     */
     List<Route> choose(int input, @Nullable String ranAt) {
         List<Route> all = routes.get(new Allowances.Transfer(input, ranAt, site));
         if (all == null) {
@@ -116,7 +130,13 @@ final class Permit {
         }
         Route behind = Collections.min(all, Comparator.comparingDouble(Route::lead));
         Route main = Collections.max(all, Comparator.comparingDouble(route -> route.share));
-        return behind.equals(main) ? List.of(main) : List.of(behind, main);
+        List<Route> chosen = new ArrayList<>(behind.equals(main) ? List.of(main) : List.of(behind, main));
+        for (Route route : all) {
+            if (chosen.stream().noneMatch(other -> other.origin().equals(route.origin()))) {
+                chosen.add(route);
+            }
+        }
+        return chosen;
     }
 
     /** A generous estimate, with its {@link LeaseWatch}. */

@@ -18,24 +18,39 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
     /** About what a request and its answer's headers put on a link, besides the reader's own text. */
     private static final int REQUEST_BYTES = 256;
 
-    /** Takes the first of the routes whose links have allowance for it. */
+    /** Takes the first of the routes whose links have allowance for it, and whose copy has the version that it asks for. */
     Future<Content> open(List<Permit.Route> routes) {
-        return Future.succeededFuture().compose(nothing -> open(routes.get(0))).compose(content -> {
-            if (content.status() != ReadRefusal.BEYOND_ALLOWANCE || routes.size() == 1) {
-                return Future.succeededFuture(content);
-            }
-            content.body().close();
-            return open(routes.subList(1, routes.size()));
-        });
+        return open(routes, routes.stream().map(Permit.Route::origin).distinct().count() > 1);
     }
 
-    private Future<Content> open(Permit.Route route) {
-        Read read = Read.of(request, route.open(), path);
+    private Future<Content> open(List<Permit.Route> routes, boolean severalCopies) {
+        Permit.Route first = routes.get(0);
+        return Future.succeededFuture()
+                .compose(nothing -> open(first, severalCopies))
+                .compose(content -> {
+                    List<Permit.Route> others = routes.stream()
+                            .skip(1)
+                            .filter(route -> content.status() == ReadRefusal.BEYOND_ALLOWANCE
+                                    || (content.status() == 412
+                                            && !route.origin().equals(first.origin())))
+                            .toList();
+                    if (others.isEmpty()) {
+                        return Future.succeededFuture(content);
+                    }
+                    content.body().close();
+                    return open(others, severalCopies);
+                });
+    }
+
+    /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
+    private Future<Content> open(Permit.Route route, boolean severalCopies) {
+        Read asked = Read.of(request, route.open(), path);
+        Read read = severalCopies ? asked : asked.ofOneCopy();
         return Future.succeededFuture()
                 .compose(nothing -> {
                     route.charge(REQUEST_BYTES
                             + path.length()
-                            + read.headers().values().stream()
+                            + asked.headers().values().stream()
                                     .mapToLong(String::length)
                                     .sum());
                     return forwarder.fetch(read, over);

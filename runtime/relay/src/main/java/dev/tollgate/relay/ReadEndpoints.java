@@ -5,6 +5,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Pump;
+import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Context;
@@ -27,6 +28,7 @@ final class ReadEndpoints {
     private static final String QUERY = "/v1/queries/(?<id>[\\w.:+=@%-]{1,800})";
     private static final Pattern BEYOND_ASCII = Pattern.compile("[\\x80-\\xff]");
     private static final Pattern TRAFFIC = Pattern.compile(QUERY + "/traffic");
+    private static final Pattern COPY = Pattern.compile(QUERY + "/copies(?<path>/.*)");
     private static final Pattern FILE = Pattern.compile(
             QUERY + "/(?:inputs/(?<input>\\d{1,6})|outputs/(?<output>\\d{1,6})/(?<site>[^/]+))/files(?<path>/.*)");
 
@@ -57,12 +59,15 @@ final class ReadEndpoints {
     private void route(HttpServerRequest request, String path) {
         forwarder.requireOwnName(request);
         Matcher file = FILE.matcher(path);
+        Matcher copy = COPY.matcher(path);
         Matcher traffic = TRAFFIC.matcher(path);
         if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
             request.response().putHeader("Allow", "GET, HEAD");
             throw new ReadRefusal(405, "A relay only reads. Use GET or HEAD.");
         } else if (file.matches()) {
             read(request, file);
+        } else if (copy.matches()) {
+            describe(request, copy);
         } else if (traffic.matches()) {
             leases.linkBytes(holder(traffic, request))
                     .onSuccess(bytes -> reply(request, Map.of("link_bytes", bytes)))
@@ -76,6 +81,13 @@ final class ReadEndpoints {
         } else {
             throw new ReadRefusal(404, "Read a file as /v1/queries/ID/inputs/INDEX/files/FOLDER/FILE.");
         }
+    }
+
+    private void describe(HttpServerRequest request, Matcher copy) {
+        onThisLoop(leases.confirm(holder(copy, request)))
+                .compose(held ->
+                        files.describe(new Read(held.permit().withinSite(), copy.group("path"), Map.of(), true)))
+                .onComplete(view -> reply(request, view), fault -> ReadRefusal.send(fault, request.response()));
     }
 
     private void health(HttpServerRequest request) {

@@ -78,8 +78,10 @@ public final class Relay implements AutoCloseable {
         stopSteps.push(loops::close);
         Vertx vertx = loops.vertx();
 
-        ExposedFiles files =
-                new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
+        ExposedFiles files = new ExposedFiles(
+                settings.folders(),
+                vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
+                new Digests(vertx, heapBytes / 16));
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         LinkRates rates = new LinkRates();
         SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());

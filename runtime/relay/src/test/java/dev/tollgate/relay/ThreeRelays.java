@@ -52,8 +52,10 @@ import org.jspecify.annotations.Nullable;
 /** Real relays at a, b and c, with TLS, and a scripted cluster that takes one token. */
 final class ThreeRelays implements AutoCloseable {
     static final String TOKEN = "Bearer holder";
+    static final String CLUSTER_ID = "00000000000000a1";
     private static final List<String> SITES = List.of("a", "b", "c");
-    private static final ClusterConfig FOUNDING = ClusterConfig.found(topology(10, 10, 10));
+    private static final ClusterConfig FOUNDING =
+            ClusterConfig.found(topology(10, 10, 10)).withClusterId(CLUSTER_ID);
 
     static final long FAST_KBPS = 10_000_000;
 

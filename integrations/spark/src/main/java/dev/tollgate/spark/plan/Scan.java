@@ -1,13 +1,12 @@
 package dev.tollgate.spark.plan;
 
-import dev.tollgate.spark.PlacementException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -20,12 +19,9 @@ import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.util.ThreadUtils;
-import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
-import scala.util.Try;
 
 /** The files that one step of a plan reads, after partition pruning. */
 public final class Scan {
@@ -77,7 +73,7 @@ public final class Scan {
 
     private final List<File> files = new ArrayList<>();
     private final List<Shard> shards = new ArrayList<>();
-    private @Nullable Map<String, Long> modifiedMs;
+    private final Map<Path, Copy> listedCopies = new HashMap<>();
 
     Scan(FileSourceScanExec step, Folders folders) {
         this.step = step;
@@ -121,38 +117,24 @@ public final class Scan {
         return read(files, options);
     }
 
-    /**
-     * The time of the driver's copy of each file that has several, by its {@link Folder#normal} path. It asks once for all sites.
-     * Spark's list cannot say: it may be older than the file, and Delta's has the times in its log.
-     */
-    public synchronized Map<String, Long> modifiedMs() {
-        if (modifiedMs == null) {
-            HadoopFsRelation table = step.relation();
-            Configuration conf = table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
-            List<Path> copied = shards.stream()
-                    .filter(shard -> shard.folder().hasCopies())
-                    .flatMap(shard -> shard.files().stream())
-                    .map(file -> file.status().getPath())
-                    .toList();
-            List<Try<Long>> times = Scala.list(ThreadUtils.parmap(
-                    Scala.seq(copied), "tollgate-versions", THREADS, file -> Try.apply(() -> modifiedMs(file, conf))));
-            Map<String, Long> byPath = new HashMap<>();
-            for (int i = 0; i < copied.size(); i++) {
-                byPath.put(Folder.normal(copied.get(i)), times.get(i).get());
-            }
-            modifiedMs = byPath;
-        }
-        return modifiedMs;
+    /** With the scan's options. */
+    public Configuration conf() {
+        HadoopFsRelation table = step.relation();
+        return table.sparkSession().sessionState().newHadoopConfWithOptions(table.options());
     }
 
-    private static long modifiedMs(Path file, Configuration conf) {
-        try {
-            return file.getFileSystem(conf).getFileStatus(file).getModificationTime();
-        } catch (IOException fault) {
-            throw new PlacementException(
-                    "The driver listed " + file + ", but cannot find it now. Run REFRESH TABLE. " + fault.getMessage(),
-                    fault);
+    /**
+     * The driver's version of each of these files. It has {@code find} look for each once, for all sites. Spark's list cannot
+     * say: it may be older than the file, and Delta's has the times in its log.
+     */
+    public synchronized List<Copy> listedCopies(List<Path> copied, Function<List<Path>, List<Copy>> find) {
+        List<Path> unknown =
+                copied.stream().filter(file -> !listedCopies.containsKey(file)).toList();
+        List<Copy> found = find.apply(unknown);
+        for (int i = 0; i < unknown.size(); i++) {
+            listedCopies.put(unknown.get(i), found.get(i));
         }
+        return copied.stream().map(listedCopies::get).toList();
     }
 
     List<Shard> shards() {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
@@ -60,6 +61,10 @@ public record Shard(Scan scan, Folder folder, List<Scan.File> files) {
         deal(bytes, shares, folder.sites())
                 .forEach(slice -> dealt.put(slice.site(), partitions.subList(slice.from(), slice.to())));
         return dealt;
+    }
+
+    public List<Path> paths() {
+        return files.stream().map(file -> file.status().getPath()).toList();
     }
 
     public long bytes() {

@@ -1,13 +1,16 @@
 package dev.tollgate.spark.relay;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Copy;
 import dev.tollgate.spark.plan.Folder;
 import java.io.IOException;
+import java.io.Serializable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
@@ -17,27 +20,48 @@ import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.util.SerializableConfiguration;
 import org.apache.spark.util.TaskCompletionListener;
+import org.jspecify.annotations.Nullable;
 import scala.collection.Iterator;
 
 /**
  * A scan of files that may not be the ones which the driver listed, since it reads another copy or through a relay. Spark
- * would read whatever is there, and can be told to skip a missing file. So each must have the driver's version, which is its
- * length and its modification time, both before and after it is read.
+ * would read whatever is there, and can be told to skip a missing file. So each must have the listed length, and a copy
+ * must have the listed time and digest too, both before and after it is read.
  */
 public final class ListedFilesRdd extends RDD<InternalRow> {
     private static final long serialVersionUID = 1;
     private static final String LISTED_TIME = "tollgate.modified.";
+    private static final String LISTED_ETAG = "tollgate.etag.";
+
+    static final String CURE = " Bring the folder's copies up to date, and keep their times equal, as rsync -ac does.";
+
+    /**
+     * The version that a file with several copies must have.
+     *
+     * @param ownCopy where the reading site's relay describes the copy that a task reads directly
+     */
+    public record Wanted(Copy listed, RelayClient ownCopy) implements Serializable {}
 
     private final RDD<InternalRow> scan;
     private final SerializableConfiguration conf;
-    private final Map<String, Long> modifiedMs;
+    private final Map<String, Wanted> copied;
 
-    /** {@code modifiedMs} has the time of each file that has several copies, by its {@link Folder#normal} path. */
-    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf, Map<String, Long> modifiedMs) {
+    /**
+     * {@code conf} has the scan's options.
+     *
+     * @param copied each file that has several copies, by its {@link Folder#normal} path
+     */
+    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf, Map<String, Wanted> copied) {
         super(scan, scan.elementClassTag());
         this.scan = scan;
         this.conf = new SerializableConfiguration(conf);
-        this.modifiedMs = modifiedMs;
+        this.copied = copied;
+    }
+
+    /** Set for a file of this task's that has several copies. */
+    static @Nullable String listedEtag(Path file) {
+        TaskContext task = TaskContext.get();
+        return task == null ? null : task.getLocalProperty(LISTED_ETAG + Folder.normal(file));
     }
 
     /** For a file of this task's whose relay names no version. Of several copies, it could have served any. */
@@ -58,10 +82,14 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
 
     @Override
     public Iterator<InternalRow> compute(Partition partition, TaskContext task) {
+
         List<PartitionedFile> files = List.of(((FilePartition) partition).files());
         for (PartitionedFile file : files) {
             String path = Folder.normal(file.toPath());
-            if (!modifiedMs.containsKey(path)) {
+            Wanted wanted = copied.get(path);
+            if (wanted != null) {
+                task.getLocalProperties().setProperty(LISTED_ETAG + path, wanted.listed.etag());
+            } else {
                 task.getLocalProperties().setProperty(LISTED_TIME + path, Long.toString(file.modificationTime()));
             }
             check(file);
@@ -76,23 +104,41 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
 
     private void check(PartitionedFile listed) {
         Path file = listed.toPath();
-        FileStatus found;
+        Wanted wanted = copied.get(Folder.normal(file));
         try {
-            found = file.getFileSystem(conf.value()).getFileStatus(file);
+            FileSystem files = file.getFileSystem(conf.value());
+            check(listed, files.getFileStatus(file), wanted);
+            if (wanted != null
+                    && !(files instanceof RelayFileSystem)
+                    && !Copy.nameSameBytes(
+                            wanted.listed.etag(), wanted.ownCopy.copy().etag())) {
+                throw new PlacementException(otherBytes(file));
+            }
         } catch (IOException fault) {
             throw new PlacementException(
-                    "The driver listed " + file + ", but this site cannot read it. " + fault.getMessage(), fault);
+                    fault instanceof RelayFault refusal && refusal.isOtherVersion()
+                            ? otherBytes(file)
+                            : "The driver listed " + file + ", but this site cannot read it. " + fault.getMessage(),
+                    fault);
         }
+    }
+
+    private static String otherBytes(Path file) {
+        return "This site finds other bytes in " + file + " than the driver listed." + CURE;
+    }
+
+    private static void check(PartitionedFile listed, FileStatus found, @Nullable Wanted wanted) {
+        Path file = listed.toPath();
         if (found.getLen() != listed.fileSize()) {
             throw new PlacementException("The driver listed " + file + " with " + listed.fileSize()
                     + " bytes, but this site finds " + found.getLen()
                     + ". Bring the folder's copies up to date, and run REFRESH TABLE.");
         }
-        Long wantedMs = modifiedMs.get(Folder.normal(file));
-        if (wantedMs != null && wantedMs != found.getModificationTime()) {
-            throw new PlacementException("The driver's " + file + " was modified at " + Instant.ofEpochMilli(wantedMs)
-                    + ", but this site's copy at " + Instant.ofEpochMilli(found.getModificationTime())
-                    + ". Bring the folder's copies up to date, and keep their times equal, as rsync -a does.");
+        if (wanted != null && wanted.listed.modifiedMs() != found.getModificationTime()) {
+            throw new PlacementException(
+                    "The driver's " + file + " was modified at " + Instant.ofEpochMilli(wanted.listed.modifiedMs())
+                            + ", but this site's copy at " + Instant.ofEpochMilli(found.getModificationTime())
+                            + "." + CURE);
         }
     }
 }

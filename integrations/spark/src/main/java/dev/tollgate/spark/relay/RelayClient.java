@@ -1,6 +1,7 @@
 package dev.tollgate.spark.relay;
 
 import dev.tollgate.formats.Json;
+import dev.tollgate.spark.plan.Copy;
 import dev.tollgate.spark.settings.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One site's relay, or a folder as one query sees it there. */
 public record RelayClient(String url, Credentials credentials) implements Serializable {
@@ -36,6 +38,11 @@ public record RelayClient(String url, Credentials credentials) implements Serial
         return at("v1/queries/" + id + "/outputs/" + input + "/" + site + "/files/" + SCRATCH);
     }
 
+    /** Where it describes its own site's files to the holder of that query. */
+    public RelayClient copies(String id) {
+        return at("v1/queries/" + id + "/copies");
+    }
+
     public RelayClient at(String path) {
         String encoded = URLEncoder.encode(path, StandardCharsets.UTF_8)
                 .replace("+", "%20")
@@ -43,11 +50,25 @@ public record RelayClient(String url, Credentials credentials) implements Serial
         return new RelayClient(url.replaceFirst("/?$", "/") + encoded, credentials);
     }
 
-    RemoteFile open() throws IOException {
+    /** For a file under {@link #copies}. */
+    Copy copy() throws IOException {
+        Retries retries = new Retries();
+        while (true) {
+            try (InputStream body = send("GET", Map.of(), SILENCE_MS).getInputStream()) {
+                return Json.parseReply(body.readAllBytes(), Copy.class);
+            } catch (RelayFault fault) {
+                retries.pauseAfter(fault);
+            }
+        }
+    }
+
+    /** With an ETag, it opens only that version. */
+    RemoteFile open(@Nullable String etag) throws IOException {
         Retries retries = new Retries();
         while (true) {
             try {
-                HttpURLConnection connection = send("HEAD", Map.of(), SILENCE_MS);
+                HttpURLConnection connection =
+                        send("HEAD", etag == null ? Map.of() : Map.of("If-Match", etag), SILENCE_MS);
                 connection.getInputStream().close();
                 return new RemoteFile(this, connection.getContentLengthLong(), connection.getHeaderField("ETag"));
             } catch (RelayFault fault) {

@@ -53,6 +53,10 @@ public final class RelayFault extends IOException {
         return fault;
     }
 
+    boolean isOtherVersion() {
+        return status == 412;
+    }
+
     boolean isFull() {
         return status == 429;
     }

@@ -138,7 +138,7 @@ public final class RelayFileSystem extends FileSystem {
             if (opened == null) {
                 Path sums = new Path(file.getParent(), new Path(null, null, "./." + file.getName() + ".crc"));
                 opened = new Opened(
-                        relay.open(),
+                        relay.open(ListedFilesRdd.listedEtag(file)),
                         getConf().getBoolean(CHECKSUMS + uri.getScheme(), false) ? Checksums.at(relay(sums)) : null);
                 if (OPENED.size() > FILES_KEPT) {
                     OPENED.clear();

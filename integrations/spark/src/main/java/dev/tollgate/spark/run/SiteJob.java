@@ -12,6 +12,7 @@ import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.plan.Scan;
 import dev.tollgate.spark.plan.Shard;
 import dev.tollgate.spark.plan.Steps;
+import dev.tollgate.spark.relay.ListedCopies;
 import dev.tollgate.spark.relay.ListedFilesRdd;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.relay.RelayFileSystem;
@@ -67,7 +68,11 @@ final class SiteJob {
      * @param relay the site's own, at the shard's folder
      * @param slice its partitions that this site reads, or null for all
      */
-    record Read(Shard shard, RelayClient relay, @Nullable List<FilePartition> slice) {}
+    record Read(
+            Shard shard,
+            RelayClient relay,
+            ListedCopies copies,
+            @Nullable List<FilePartition> slice) {}
 
     private final Statement statement;
     private final SparkContext context;
@@ -206,12 +211,13 @@ final class SiteJob {
         if (isLocal(together) && (!copied || (atHome && whole))) {
             return scan;
         }
-        Map<String, Long> modifiedMs = copied ? together.get(0).shard().scan().modifiedMs() : Map.of();
+        Map<String, ListedFilesRdd.Wanted> wanted = new HashMap<>();
+        together.forEach(read -> wanted.putAll(read.copies().of(read.shard())));
         Configuration conf = statement
                 .session
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
-        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf, modifiedMs));
+        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf, wanted));
     }
 
     /** One scan has one file system, so if any of its folders is elsewhere, all come through the relay. */

@@ -12,6 +12,7 @@ import dev.tollgate.spark.executors.Slots;
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Interleaving;
 import dev.tollgate.spark.plan.Shard;
+import dev.tollgate.spark.relay.ListedCopies;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
@@ -209,7 +210,12 @@ final class Stage {
 
     private SiteJob.Read read(String id, int input, String site, Shard shard, @Nullable List<FilePartition> slice) {
         RelayClient relay = shard.folder().sites().contains(site) ? application.relay(site) : used(site);
-        return new SiteJob.Read(shard, relay.input(id, input, shard.folder().name()), slice);
+        ListedCopies copies = new ListedCopies(
+                holder -> application.relay(holder).copies(id),
+                settings.home(),
+                site,
+                shard.scan().conf());
+        return new SiteJob.Read(shard, relay.input(id, input, shard.folder().name()), copies, slice);
     }
 
     private Map<Fragment, RelayClient> broadcasts(String id, Demand.Inputs inputs, String site) {

@@ -2,12 +2,16 @@ package dev.tollgate.spark.relay;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tollgate.formats.Json;
+import dev.tollgate.spark.plan.Copy;
 import dev.tollgate.spark.settings.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +25,7 @@ final class FakeRelay implements AutoCloseable {
     volatile int refused;
 
     volatile boolean namesVersions = true;
+    volatile boolean knowsInodes = true;
 
     private final Path folder;
     private final HttpServer server;
@@ -46,14 +51,26 @@ final class FakeRelay implements AutoCloseable {
 
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
-            Path file = folder.resolve(exchange.getRequestURI().getPath().split("/", 3)[2]);
+            String path = exchange.getRequestURI().getPath().split("/", 3)[2];
+            boolean describes = path.startsWith("copies/");
+            Path file = folder.resolve(describes ? path.split("/", 3)[2] : path);
             if (requests.incrementAndGet() == refused || !Files.exists(file)) {
                 exchange.sendResponseHeaders(requests.get() == refused ? 409 : 404, -1);
                 return;
             }
             byte[] bytes = Files.readAllBytes(file);
+            FileTime time = Files.getLastModifiedTime(file);
             String version =
-                    "\"%x-%x\"".formatted(Files.getLastModifiedTime(file).to(TimeUnit.NANOSECONDS), bytes.length);
+                    "\"%x-%x-%x\"".formatted(time.to(TimeUnit.NANOSECONDS), bytes.length, Arrays.hashCode(bytes));
+            if (describes) {
+                String identity = Files.getAttribute(file, "unix:ino") + "@"
+                        + ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+                byte[] copy =
+                        Json.bytes(new Copy(bytes.length, time.toMillis(), version, knowsInodes ? identity : null));
+                exchange.sendResponseHeaders(200, copy.length);
+                exchange.getResponseBody().write(copy);
+                return;
+            }
             String wanted = exchange.getRequestHeaders().getFirst("If-Match");
             if (namesVersions) {
                 exchange.getResponseHeaders().set("ETag", version);

@@ -23,6 +23,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,8 @@ class ListedFilesRddTest {
 
     private Folder folder;
     private Dataset<Row> listed;
+    private FakeRelay listedSite;
+    private FakeRelay readingSite;
 
     @BeforeAll
     static void start(@TempDir Path warehouse) {
@@ -60,6 +63,58 @@ class ListedFilesRddTest {
         write(relays, 1);
         folder = new Folder("prices", "file:" + drivers + "/", List.of("fra", "sin"), null, false);
         listed = spark.read().schema("price INT").csv(drivers.toString());
+        listedSite = new FakeRelay(drivers);
+        readingSite = new FakeRelay(relays);
+    }
+
+    @AfterEach
+    void closeRelays() {
+        listedSite.close();
+        readingSite.close();
+    }
+
+    @Test
+    void aCopyOfEqualTimeAndLengthButOtherBytesIsRefusedDirectlyAndThroughARelay() throws IOException {
+        write(relays, 7, FIRST_MS + 1);
+        assertThatThrownBy(() -> prices(Map.of()).collect()).hasMessageContaining("finds other bytes");
+        assertThatThrownBy(() -> through(readingSite).collect()).hasMessageContaining("finds other bytes");
+    }
+
+    @Test
+    void aCopyThatGetsOtherBytesAndItsOldTimeWhileItIsReadIsRefused() {
+        String copy = relays.toString();
+        JavaRDD<Integer> prices = prices(Map.of()).map(price -> {
+            write(Path.of(copy), 7, FIRST_MS + 1);
+            return price;
+        });
+        assertThatThrownBy(prices::collect).hasMessageContaining("finds other bytes");
+    }
+
+    @Test
+    void aMountedCopyIsKnownByItsInodeAndChangeTime() throws IOException {
+        folder = new Folder(folder.name(), folder.path(), List.of("iad", "sin"), null, false);
+        assertThat(prices(Map.of()).collect()).containsExactly(1);
+        write(relays, 7, FIRST_MS + 1);
+        assertThatThrownBy(() -> prices(Map.of()).collect()).hasMessageContaining("finds other bytes");
+    }
+
+    @Test
+    void behindAMountThatHidesInodesEveryCopyMustAnswerAndAgree() throws IOException {
+        folder = new Folder(folder.name(), folder.path(), List.of("iad", "sin"), null, false);
+        listedSite.knowsInodes = false;
+        assertThat(prices(Map.of()).collect()).containsExactly(1);
+        listedSite.refused = 1;
+        assertThatThrownBy(() -> prices(Map.of())).hasMessageContainingAll("cannot tell which version", "409");
+        listedSite.refused = 0;
+        write(relays, 7, FIRST_MS + 1);
+        assertThatThrownBy(() -> prices(Map.of())).hasMessageContaining("cannot tell which version");
+    }
+
+    @Test
+    void aFolderWithOneCopyAsksForNoDigest() {
+        folder = new Folder(folder.name(), folder.path(), List.of("sin"), null, false);
+        assertThat(prices(Map.of()).collect()).containsExactly(1);
+        assertThat(listedSite.requests.get() + readingSite.requests.get()).isZero();
     }
 
     /** Spark's own list is older than the driver's copy, and agrees with the stale one. */
@@ -105,8 +160,12 @@ class ListedFilesRddTest {
     }
 
     private static void write(Path copy, int price) throws IOException {
+        write(copy, price, FIRST_MS + price);
+    }
+
+    private static void write(Path copy, int price, long timeMs) throws IOException {
         Path file = Files.writeString(copy.resolve("prices.csv"), price + "\n");
-        Files.setLastModifiedTime(file, FileTime.fromMillis(FIRST_MS + price));
+        Files.setLastModifiedTime(file, FileTime.fromMillis(timeMs));
     }
 
     private JavaRDD<Integer> through(FakeRelay relay) {
@@ -125,8 +184,14 @@ class ListedFilesRddTest {
         FileSourceScanExec scan = shard.read(options);
         Configuration conf =
                 spark.sessionState().newHadoopConfWithOptions(scan.relation().options());
-        return new OwnContextRdd<>(
-                        new ListedFilesRdd(scan.execute(), conf, shard.scan().modifiedMs()))
+        ListedCopies copies = new ListedCopies(
+                site -> (site.equals("sin") ? readingSite : listedSite)
+                        .newQuery()
+                        .at("copies"),
+                "fra",
+                "sin",
+                shard.scan().conf());
+        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf, copies.of(shard)))
                 .toJavaRDD()
                 .map(row -> row.getInt(0));
     }

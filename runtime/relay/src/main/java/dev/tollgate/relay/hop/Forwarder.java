@@ -83,6 +83,7 @@ public final class Forwarder {
     private void serve(HttpServerRequest request) {
         try {
             requireOwnName(request);
+            neighbours.requireRecipient(request);
             LinkReport report = LinkReport.of(request);
             if (links != null && report != null) {
                 links.hear(report);

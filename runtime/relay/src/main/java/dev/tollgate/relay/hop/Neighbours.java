@@ -1,5 +1,7 @@
 package dev.tollgate.relay.hop;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
@@ -8,14 +10,18 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import java.net.URLEncoder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connections to the nodes at the far ends of this site's links. */
 final class Neighbours {
     private static final int CONNECT_TIMEOUT_MS = 5000;
+    private static final String CLUSTER_HEADER = "Tollgate-To-Cluster";
+    private static final String NODE_HEADER = "Tollgate-To-Node";
 
     private final Vertx vertx;
     private final @Nullable Tls tls;
@@ -40,11 +46,35 @@ final class Neighbours {
             boolean named = node == null || node.equals(peer.name());
             if (named && peer.site().equals(site) && peer.bulk() != null) {
                 Address address = Address.parse(peer.bulk());
+                options.putHeader(NODE_HEADER, URLEncoder.encode(peer.name(), UTF_8));
+                String cluster = config.get().founding().clusterId();
+                if (cluster != null) {
+                    options.putHeader(CLUSTER_HEADER, URLEncoder.encode(cluster, UTF_8));
+                }
                 return client.get()
                         .request(options.setHost(address.socketAddress().host()).setPort(address.port()));
             }
         }
         return Future.failedFuture("its configuration lists no peer there");
+    }
+
+    /**
+     * An address can pass to another node, or to a twin cluster's, which would serve its own file of the same name. Release
+     * 0.4.0 names no recipient, and a cluster that 0.3.0 founded has no ID in its files.
+     */
+    void requireRecipient(HttpServerRequest request) {
+        NodeConfig own = config.get();
+        if (differ(request.getHeader(NODE_HEADER), own.name())
+                || differ(request.getHeader(CLUSTER_HEADER), own.founding().clusterId())) {
+            throw new ReadRefusal(
+                    421,
+                    "The request reached " + own.name()
+                            + ", but is for another node or cluster. Check the peers' addresses.");
+        }
+    }
+
+    private static boolean differ(@Nullable String header, @Nullable String own) {
+        return header != null && own != null && !header.equals(URLEncoder.encode(own, UTF_8));
     }
 
     private HttpClient newClient() {

@@ -14,9 +14,15 @@ import java.util.Map;
  * @param headOnly whether only the headers are wanted
  */
 public record Read(ReadRoute route, String path, Map<String, String> headers, boolean headOnly) {
+    /**
+     * A header by which the reader's relay says that all its routes lead to one copy, so the ETag needs no digest. A relay of
+     * 0.4.0 neither sends it nor passes it on, and so gets an ETag that equal copies share.
+     */
+    public static final String ONE_COPY = "Tollgate-One-Copy";
+
     /** Those that are passed on from hop to hop. */
-    private static final List<String> HEADERS =
-            List.of("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since");
+    private static final List<String> HEADERS = List.of(
+            "Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", ONE_COPY);
 
     public static Read of(HttpServerRequest request, ReadRoute route, String path) {
         Map<String, String> headers = new HashMap<>();
@@ -26,5 +32,11 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
             }
         }
         return new Read(route, path, headers, request.method().equals(HttpMethod.HEAD));
+    }
+
+    public Read ofOneCopy() {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(ONE_COPY, "1");
+        return new Read(route, path, more, headOnly);
     }
 }

@@ -1,0 +1,130 @@
+package dev.tollgate.spark.relay;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Copy;
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Scala;
+import dev.tollgate.spark.plan.Shard;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.util.ThreadUtils;
+import org.jspecify.annotations.Nullable;
+import scala.util.Try;
+
+/**
+ * Finds the digest of what the driver listed, in a folder that has several copies. The driver cannot read the files itself,
+ * since its mount may lead to another site, so it asks the relay of the site whose copy it sees.
+ *
+ * @param relays each site's, at the {@linkplain RelayClient#copies copies} of a query that holds a lease
+ * @param reader the site that will read the files. It is known to be up, so it is asked first.
+ */
+public record ListedCopies(Function<String, RelayClient> relays, String home, String reader, Configuration conf) {
+    /** They wait for the file system and the relays, and need little processor time. */
+    private static final int THREADS = 32;
+
+    /** By {@link Folder#normal} path. A folder with one copy has none. */
+    public Map<String, ListedFilesRdd.Wanted> of(Shard shard) {
+        Map<String, ListedFilesRdd.Wanted> wanted = new HashMap<>();
+        Folder folder = shard.folder();
+        if (folder.hasCopies()) {
+            List<Path> files = shard.paths();
+            List<Copy> copies = shard.scan().listedCopies(files, unknown -> listed(folder, unknown));
+            for (int i = 0; i < files.size(); i++) {
+                Path file = files.get(i);
+                wanted.put(Folder.normal(file), new ListedFilesRdd.Wanted(copies.get(i), at(reader, folder, file)));
+            }
+        }
+        return wanted;
+    }
+
+    /** After one fault it asks for no more, since each request to a silent relay takes its whole patience. */
+    private List<Copy> listed(Folder folder, List<Path> files) {
+        AtomicReference<@Nullable Try<Copy>> failed = new AtomicReference<>();
+        List<Try<Copy>> copies = Scala.list(ThreadUtils.parmap(Scala.seq(files), "tollgate-versions", THREADS, file -> {
+            Try<Copy> copy = Objects.requireNonNullElseGet(failed.get(), () -> Try.apply(() -> listed(folder, file)));
+            if (copy.isFailure()) {
+                failed.set(copy);
+            }
+            return copy;
+        }));
+        return copies.stream().map(Try::get).toList();
+    }
+
+    private Copy listed(Folder folder, Path file) {
+        try {
+            return listed(folder, file.getFileSystem(conf).getFileStatus(file), identity(file));
+        } catch (IOException fault) {
+            throw new PlacementException(
+                    "The driver listed " + file + ", but cannot find it now. Run REFRESH TABLE. " + fault.getMessage(),
+                    fault);
+        }
+    }
+
+    /** Unless one copy proves to be the very file that the driver sees, all that could be must agree. */
+    private Copy listed(Folder folder, FileStatus seen, @Nullable String identity) {
+        List<String> sites = folder.sites().contains(home)
+                ? List.of(home)
+                : folder.sites().stream()
+                        .sorted(Comparator.comparing(site -> !site.equals(reader)))
+                        .toList();
+        List<Copy> alike = new ArrayList<>();
+        IOException unanswered = null;
+        for (String site : sites) {
+            try {
+                Copy copy = at(site, folder, seen.getPath()).copy();
+                if (copy.size() == seen.getLen() && copy.modifiedMs() == seen.getModificationTime()) {
+                    if (identity != null && identity.equals(copy.identity())) {
+                        return copy;
+                    }
+                    alike.add(copy);
+                }
+            } catch (IOException fault) {
+                unanswered = fault;
+            }
+        }
+        String unknown = "Tollgate cannot tell which version of " + seen.getPath() + " the driver listed. ";
+        if (unanswered != null) {
+            throw new PlacementException(
+                    unknown + "The relays at " + sites + " must expose it, and be of release 0.5.0 or later. "
+                            + unanswered.getMessage(),
+                    unanswered);
+        }
+        if (alike.isEmpty()
+                || !alike.stream()
+                        .allMatch(copy -> Copy.nameSameBytes(alike.get(0).etag(), copy.etag()))) {
+            throw new PlacementException(unknown + "It differs from a copy at " + sites + "." + ListedFilesRdd.CURE);
+        }
+        return alike.get(0);
+    }
+
+    private RelayClient at(String site, Folder folder, Path file) {
+        String path = Folder.normal(file);
+        return relays.apply(site)
+                .at(folder.name() + "/" + path.substring(folder.path().length(), path.length() - 1));
+    }
+
+    /** As a relay names it. NFS and bind mounts show a file's own inode and change time. */
+    private static @Nullable String identity(Path file) throws IOException {
+        if (!Folder.normal(file).startsWith("file:")) {
+            return null;
+        }
+        Map<String, Object> about =
+                Files.readAttributes(java.nio.file.Path.of(file.toUri().getPath()), "unix:ino,ctime");
+        return about.get("ctime") instanceof FileTime changed
+                ? about.get("ino") + "@" + changed.to(TimeUnit.NANOSECONDS)
+                : null;
+    }
+}
