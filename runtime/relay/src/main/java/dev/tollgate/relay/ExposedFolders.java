@@ -1,11 +1,16 @@
 package dev.tollgate.relay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.sun.jna.Platform;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.relay.hop.ReadRoute;
+import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -19,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Which file a read names, and whether it may have it. Every method may wait for the disk. */
 final class ExposedFolders {
@@ -26,11 +33,30 @@ final class ExposedFolders {
     record Found(Path file, boolean immutable) {}
 
     private final Map<ExposedFolder, Path> roots = new LinkedHashMap<>();
+    private final Map<Path, HardLinks> hardLinks = new ConcurrentHashMap<>();
 
     ExposedFolders(List<ExposedFolder> folders) {
         for (ExposedFolder folder : folders) {
             String encoded = URLEncoder.encode(folder.path(), UTF_8);
             roots.put(folder, decode(encoded.replace("+", "%20").replace("%2F", "/")));
+        }
+    }
+
+    /** Refuses what would open a folder to every tenant by an oversight, or fail each read of it. */
+    static void checkAtStart(List<ExposedFolder> folders, NodeConfig.Listen listen) {
+        boolean onLoopback = Stream.of(listen.http(), requireNonNull(listen.bulk()))
+                .allMatch(address -> Address.isLoopback(Address.parse(address).host()));
+        for (ExposedFolder folder : folders) {
+            if (folder.tenants() == null && !onLoopback) {
+                throw new InvalidInputException(
+                        "relay.folders",
+                        "does not say who may read " + folder.name()
+                                + ". Give it tenants: [NAME, ...], or tenants: [\"*\"] for all. If release 0.4.0 wrote this file, run configure again.");
+            }
+            if (!folder.neverChangesInPlace() && !Writers.canBeAsked() && Platform.isLinux()) {
+                throw new InvalidInputException(
+                        "relay.folders", "has " + folder.name() + ", which is not immutable. " + Writers.NO_LIBRARY);
+            }
         }
     }
 
@@ -43,6 +69,8 @@ final class ExposedFolders {
                 faults.add("The folder " + folder.name() + " is missing, or closed to this relay's user.");
             } else if (!folder.neverChangesInPlace() && !Writers.areKnownAt(root.getValue())) {
                 faults.add("The folder " + folder.name() + " " + Writers.UNKNOWN_FILE_SYSTEM);
+            } else if (!folder.neverChangesInPlace() && !Writers.mayBeAskedUnder(root.getValue())) {
+                faults.add("In the folder " + folder.name() + ": " + Writers.MAY_NOT_ASK);
             }
         }
         return faults;
@@ -63,7 +91,9 @@ final class ExposedFolders {
                 .findFirst()
                 .orElseThrow(
                         () -> new ReadRefusal(404, site + " exposes no such folder. Name one, and then a file in it."));
-        requireAllowed(folder.getKey(), read.route());
+        refusal(folder.getKey(), read.route()).ifPresent(refusal -> {
+            throw new ReadRefusal(403, refusal);
+        });
 
         Path wanted = folder.getValue().resolve(asked.subpath(1, asked.getNameCount()));
         Path real = nearestReal(wanted);
@@ -83,27 +113,30 @@ final class ExposedFolders {
         for (Path holder = real; holder != null; holder = holder.getParent()) {
             identity(holder).ifPresent(holders::add);
         }
-        roots.forEach((folder, root) -> {
-            boolean restricted = folder.tenants() != null || folder.allowedSites() != null;
-            if (restricted && identity(root).filter(holders::contains).isPresent()) {
-                requireAllowed(folder, route);
+        roots.forEach((folder, root) -> refusal(folder, route).ifPresent(refusal -> {
+            if (identity(root).filter(holders::contains).isPresent()) {
+                throw new ReadRefusal(403, refusal);
             }
-        });
+            if (hardLinks.computeIfAbsent(root, HardLinks::new).mayLeadTo(real)) {
+                throw new ReadRefusal(
+                        403, "The file has a hard link, which may lie in " + folder.name() + ". " + refusal);
+            }
+        }));
     }
 
     /** A query states its own residency, so the folder's must be checked where the data lies. */
-    private static void requireAllowed(ExposedFolder folder, ReadRoute route) {
-        List<String> tenants = folder.tenants();
-        if (tenants != null && tenants.stream().noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
-            throw new ReadRefusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
+    private static Optional<String> refusal(ExposedFolder folder, ReadRoute route) {
+        if (folder.limitsTenants()
+                && requireNonNull(folder.tenants()).stream()
+                        .noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
+            return Optional.of("The folder " + folder.name() + " is not open to the tenant that owns this ID.");
         }
         List<String> allowed = folder.allowedSites();
         if (allowed != null && !allowed.containsAll(route.sites())) {
-            throw new ReadRefusal(
-                    403,
-                    "The folder " + folder.name() + " must stay within " + allowed + ", and the route is "
-                            + route.sites() + ". Give the input those allowed_sites.");
+            return Optional.of("The folder " + folder.name() + " must stay within " + allowed + ", and the route is "
+                    + route.sites() + ". Give the input those allowed_sites.");
         }
+        return Optional.empty();
     }
 
     /** The real path of the file, or if it has none, of the nearest folder above it that has. */

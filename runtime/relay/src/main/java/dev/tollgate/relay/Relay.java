@@ -66,6 +66,7 @@ public final class Relay implements AutoCloseable {
         stopSteps.push(file::close);
         NodeConfig config = file.get();
         NodeConfig.Relay settings = requireNonNull(config.relay());
+        ExposedFolders.checkAtStart(settings.folders(), config.listen());
         Tls tls = config.security() == null ? null : new Tls(config.security());
         HttpServerOptions options =
                 new HttpServerOptions().setHttp2ClearTextEnabled(false).setTcpKeepAlive(true);

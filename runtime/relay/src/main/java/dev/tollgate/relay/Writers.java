@@ -7,8 +7,13 @@ import com.sun.jna.Platform;
 import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks Linux whether anything can still write to a file.
@@ -28,6 +33,16 @@ final class Writers {
 
     static final String UNKNOWN_FILE_SYSTEM =
             "is not on Linux's ext4, XFS, Btrfs or F2FS, so the relay cannot tell a write in progress there." + CURE;
+
+    static final String MAY_NOT_ASK =
+            "The relay may not ask whether a file is being written. Run it with CAP_LEASE, or as the file's owner."
+                    + CURE;
+    static final String NO_LIBRARY =
+            "The relay cannot load the library by which it asks whether a file is being written, as when its temporary folder is mounted noexec. Set XDG_CACHE_HOME to a folder in which it may write and run files."
+                    + CURE;
+
+    /** A check of health looks no further for a file to try. */
+    private static final int MOST_ENTRIES_TO_SAMPLE = 1000;
 
     // These are the same on x86-64 and Arm.
     private static final int O_NONBLOCK = 0x800;
@@ -56,11 +71,43 @@ final class Writers {
         int close(int descriptor);
     }
 
+    private static final class Loading {
+        static final boolean SUCCEEDED = attempt();
+
+        private static boolean attempt() {
+            try {
+                return Platform.isLinux() && Libc.INSTANCE != null;
+            } catch (LinkageError fault) {
+                LoggerFactory.getLogger(Writers.class).warn("The C library cannot be called: {}", fault.toString());
+                return false;
+            }
+        }
+    }
+
     private Writers() {}
+
+    static boolean canBeAsked() {
+        return Loading.SUCCEEDED;
+    }
+
+    /** By one of the folder's files, if it has any. */
+    static boolean mayBeAskedUnder(Path folder) {
+        try (Stream<Path> entries = Files.walk(folder.toRealPath())) {
+            entries.limit(MOST_ENTRIES_TO_SAMPLE)
+                    .filter(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && Files.isReadable(file))
+                    .findFirst()
+                    .ifPresent(Writers::takeAndDropLease);
+            return true;
+        } catch (LastErrorException fault) {
+            return fault.getErrorCode() != EACCES;
+        } catch (IOException | UncheckedIOException unlisted) {
+            return true; // A relay needs no right to list a folder.
+        }
+    }
 
     /** Whether the path lies on a file system whose writers Linux knows. */
     static boolean areKnownAt(Path path) throws IOException {
-        if (!Platform.isLinux()) {
+        if (!canBeAsked()) {
             return false;
         }
         long[] answer = new long[STATFS_LONGS];
@@ -84,10 +131,7 @@ final class Writers {
             if (fault.getErrorCode() == EAGAIN) {
                 return true;
             } else if (fault.getErrorCode() == EACCES) {
-                throw new ReadRefusal(
-                        403,
-                        "The relay may not ask whether the file is being written. Run it with CAP_LEASE, or as the"
-                                + " file's owner." + CURE);
+                throw new ReadRefusal(403, MAY_NOT_ASK);
             }
             throw new IOException("Linux did not say whether the file is being written: " + fault.getMessage(), fault);
         }

@@ -48,7 +48,7 @@ class ExposedFoldersTest {
                         new ExposedFolder("d", "a", data.toString(), null, null),
                         new ExposedFolder("hr", "a", data + "/hr", null, List.of("crm")),
                         new ExposedFolder("eu", "a", alias.toString(), List.of("a", "c"), null),
-                        new ExposedFolder("umlaut", "a", root + "/ü", null, null),
+                        new ExposedFolder("umlaut", "a", root + "/ü", null, ExposedFolder.ALL_TENANTS),
                         new ExposedFolder("late", "b", late.toString(), null, null)),
                 64);
         rig.admit("far", FAST_KBPS, 60, "abc");
@@ -95,6 +95,31 @@ class ExposedFoldersTest {
     })
     void nothingIsToldOfWhatLiesOutside(String file, int status, String text) throws Exception {
         expect("near", file, status, text);
+    }
+
+    @Test
+    void aHardLinkHasTheRulesOfEveryFolderInWhichItsFileHasAName() throws Exception {
+        Path data = late.resolveSibling("data");
+        Path file = Files.writeString(data.resolve("linked"), "the data");
+        Files.createLink(late.resolveSibling("backup"), file);
+        expect("near", "d/linked", 200, "the data");
+
+        Files.createLink(data.resolve("eu/linked"), file);
+        expect("far", "d/linked", 403, "must stay within [a, c]");
+        expect("near", "d/linked", 200, "the data");
+
+        Files.createLink(data.resolve("hr/linked"), file);
+        expect("near", "d/linked", 403, "hr is not open to the tenant");
+        expect("crm:own", "d/linked", 200, "the data");
+    }
+
+    /** It is refused before it listens. */
+    @Test
+    void offLoopbackARelayDoesNotStartWithAFolderThatNamesNoTenants() throws Exception {
+        String config = Files.readString(late.resolveSibling("b.json"))
+                .replace(rig.at("b").http(), "192.0.2.1:1");
+        Path file = Files.writeString(late.resolveSibling("open.json"), config);
+        assertThatThrownBy(() -> Relay.start(file)).hasMessageContaining("does not say who may read late");
     }
 
     @Test

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.nio.file.ExtendedOpenOption;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.transport.NodeConfig;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +17,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -96,22 +100,62 @@ class FileStampsTest {
         assertThat(settleWith("-all,+lease", path)).isEqualTo("settled");
     }
 
+    @Test
+    void aRelayThatMayNotAskAboutItsFilesIsNotHealthy(@TempDir Path root) throws Exception {
+        Path path =
+                Files.writeString(Files.createDirectory(root.resolve("table")).resolve("file"), "rows");
+        assumeTrue(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give a file away.");
+        Files.setAttribute(path, "unix:uid", 65_000);
+
+        assertThat(firstLineOf(Start.class, "-all", root.toString())).contains("CAP_LEASE");
+        assertThat(firstLineOf(Start.class, "-all,+lease", root.toString())).isEqualTo("[]");
+    }
+
+    @Test
+    void aRelayThatCannotLoadItsLibrarySaysSoAtItsStart(@TempDir Path root) throws Exception {
+        assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "Only root can limit capabilities.");
+        assertThat(firstLineOf(Start.class, "-all", root.toString(), "jna.nounpack", "jna.nosys"))
+                .contains("noexec");
+    }
+
     private static String settleWith(String capabilities, Path path) throws Exception {
+        return firstLineOf(Settle.class, capabilities, path.toString());
+    }
+
+    private static String firstLineOf(Class<?> program, String capabilities, String... words) throws Exception {
         String java = ProcessHandle.current().info().command().orElseThrow();
         String classes = System.getProperty("java.class.path");
-        Process relay = new ProcessBuilder(
-                        "setpriv",
-                        "--inh-caps=-all",
-                        "--bounding-set=" + capabilities,
-                        java,
-                        "-cp",
-                        classes,
-                        Settle.class.getName(),
-                        path.toString())
+        List<String> command = new ArrayList<>(List.of(
+                "setpriv",
+                "--inh-caps=-all",
+                "--bounding-set=" + capabilities,
+                java,
+                "-cp",
+                classes,
+                program.getName()));
+        command.addAll(List.of(words));
+        Process relay = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         try (BufferedReader said = relay.inputReader()) {
             return said.readLine();
+        }
+    }
+
+    /** Checks a folder as a relay's start and its health do, with the properties that follow it set. */
+    static final class Start {
+        private Start() {}
+
+        public static void main(String[] words) throws Exception {
+            List.of(words).subList(1, words.length).forEach(property -> System.setProperty(property, "true"));
+            List<ExposedFolder> folders = List.of(new ExposedFolder("d", "a", words[0], null, null));
+            try {
+                ExposedFolders.checkAtStart(
+                        folders, new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:2", null, "127.0.0.1:3"));
+                System.out.println(new ExposedFolders(folders).faults());
+            } catch (InvalidInputException refusal) {
+                System.out.println(refusal.getMessage());
+            }
         }
     }
 

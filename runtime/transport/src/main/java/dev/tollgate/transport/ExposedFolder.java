@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name by which readers ask for it. Copies at several sites have one name.
  * @param allowedSites the only sites that its bytes may cross or reach, or null for any
- * @param tenants the only ones whose IDs may read it, or null for all
+ * @param tenants the only ones whose IDs may read it. Null stands for all, but only on loopback.
  * @param immutable the operator's word that no file in it is changed in place, or read before it is whole
  */
 public record ExposedFolder(
@@ -22,7 +22,7 @@ public record ExposedFolder(
         @Nullable List<String> allowedSites,
         @Nullable List<String> tenants,
         @Nullable Boolean immutable) {
-    /** How an operator says that a folder is open to all. A relay's own file then has null. */
+    /** How an operator says that a folder is open to all. */
     public static final List<String> ALL_TENANTS = List.of("*");
 
     public ExposedFolder {
@@ -56,6 +56,10 @@ public record ExposedFolder(
             @Nullable List<String> allowedSites,
             @Nullable List<String> tenants) {
         this(name, site, path, allowedSites, tenants, null);
+    }
+
+    public boolean limitsTenants() {
+        return tenants != null && !tenants.equals(ALL_TENANTS);
     }
 
     public boolean neverChangesInPlace() {

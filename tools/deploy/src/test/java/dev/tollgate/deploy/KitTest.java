@@ -80,8 +80,8 @@ class KitTest {
         Exposure open = Exposure.of(List.of(new ExposedFolder("d", "a", "/data", null, List.of("*"))));
         Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, open);
         assertThat(order.exposure().at("a"))
-                .as("as every release's relay reads it")
-                .isEqualTo(unsaid.folders());
+                .as("so that the relay can tell it from an oversight")
+                .isEqualTo(open.folders());
     }
 
     @Test

@@ -71,12 +71,6 @@ public record Exposure(
     }
 
     public List<ExposedFolder> at(String site) {
-        return folders.stream()
-                .filter(folder -> folder.site().equals(site))
-                .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants())
-                        ? new ExposedFolder(
-                                folder.name(), site, folder.path(), folder.allowedSites(), null, folder.immutable())
-                        : folder)
-                .toList();
+        return folders.stream().filter(folder -> folder.site().equals(site)).toList();
     }
 }
