@@ -9,6 +9,8 @@ import dev.tollgate.spark.write.DeltaWrite;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.FileWrite;
+import dev.tollgate.spark.write.JdbcAppend;
+import dev.tollgate.spark.write.Recaching;
 import dev.tollgate.spark.write.VariableWrite;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.rules.Rule;
@@ -59,7 +61,8 @@ final class PlanRule extends Rule<SparkPlan> {
         }
         return command instanceof DataWritingCommandExec write
                 ? FileWrite.guarded(write, destinations)
-                : DroppedTable.restoredOnRefusal(DeltaWrite.guarded(session, command));
+                : DroppedTable.restoredOnRefusal(
+                        Recaching.guarded(DeltaWrite.guarded(session, JdbcAppend.putIn(session, command))));
     }
 
     private static boolean isCommand(SparkPlan plan) {

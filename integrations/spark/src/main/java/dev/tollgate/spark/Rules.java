@@ -7,6 +7,7 @@ import dev.tollgate.spark.plan.Listing;
 import dev.tollgate.spark.plan.Summaries;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
+import dev.tollgate.spark.write.Recaching;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
@@ -62,6 +63,7 @@ final class Rules {
             }
         });
         extensions.injectCheckRule(session -> plan -> {
+            Recaching.putIn(session.sharedState());
             DroppedTable.beforeAnyDrop(session, plan);
             CheckedRelation.putIn(plan, folders);
             return BoxedUnit.UNIT;

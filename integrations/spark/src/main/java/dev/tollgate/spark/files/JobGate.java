@@ -3,6 +3,7 @@ package dev.tollgate.spark.files;
 import dev.tollgate.spark.executors.HeldTaskSet;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.settings.Settings;
+import java.util.Optional;
 import java.util.Properties;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -53,7 +54,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
                         job.func(),
                         job.partitions(),
                         job.callSite(),
-                        admit(job.finalRDD(), job.partitions().length, job.properties(), job.listener()),
+                        admit(job),
                         job.artifactSet(),
                         job.properties()));
             }
@@ -67,6 +68,17 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
                     stage.properties()));
         } else {
             queue.post(event);
+        }
+    }
+
+    private JobListener admit(JobSubmitted job) {
+        Optional<RddWrite> write = RddWrite.ofJob(job.func());
+        try {
+            write.ifPresent(files -> files.check(folders()));
+            return admit(job.finalRDD(), job.partitions().length, job.properties(), job.listener());
+        } catch (RuntimeException refusal) {
+            write.ifPresent(files -> files.undo(refusal));
+            throw refusal;
         }
     }
 

@@ -16,6 +16,7 @@ import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.broadcast.TorrentBroadcastFactory;
 import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.deploy.SparkHadoopUtil$;
+import org.apache.spark.internal.io.HadoopMapRedWriteConfigUtil;
 import org.apache.spark.rdd.HadoopRDD;
 import org.apache.spark.rdd.NewHadoopRDD;
 import org.apache.spark.storage.BlockManager;
@@ -37,6 +38,9 @@ final class RddListings {
             super.addCredentials(conf);
             if (STACK.getCallerClass() == HadoopRDD.class) {
                 check(conf);
+            } else if (STACK.getCallerClass() == HadoopMapRedWriteConfigUtil.class) {
+                // So does a write of that API, before it makes its folder.
+                folders().forEach(folders -> RddWrite.of(conf).ifPresent(write -> write.check(folders)));
             }
         }
     }

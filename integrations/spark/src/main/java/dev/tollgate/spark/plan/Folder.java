@@ -2,6 +2,7 @@ package dev.tollgate.spark.plan;
 
 import java.net.URI;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,33 @@ import org.jspecify.annotations.Nullable;
  * @param path as {@link #normal} gives it
  * @param allowedSites the only sites that its rows may reach, or null for all
  * @param aggregatesMayLeave whether sums, counts and the like of its rows may go anywhere
+ * @param outer the nearest folder that this one lies in, whose rules hold here too
  */
 public record Folder(
         String name,
         String path,
         List<String> sites,
         @Nullable List<String> allowedSites,
-        boolean aggregatesMayLeave) {
+        boolean aggregatesMayLeave,
+        @Nullable Folder outer) {
+    public Folder(
+            String name,
+            String path,
+            List<String> sites,
+            @Nullable List<String> allowedSites,
+            boolean aggregatesMayLeave) {
+        this(name, path, sites, allowedSites, aggregatesMayLeave, null);
+    }
+
+    Folder within(@Nullable Folder other) {
+        return new Folder(name, path, sites, allowedSites, aggregatesMayLeave, other);
+    }
+
+    /** It, and each folder that it lies in. */
+    Stream<Folder> holders() {
+        return outer == null ? Stream.of(this) : Stream.concat(Stream.of(this), outer.holders());
+    }
+
     public boolean hasCopies() {
         return sites.size() > 1;
     }

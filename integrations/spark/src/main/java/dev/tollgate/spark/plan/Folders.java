@@ -2,8 +2,10 @@ package dev.tollgate.spark.plan;
 
 import dev.tollgate.spark.PlacementException;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -21,9 +23,14 @@ import org.apache.hadoop.fs.RemoteIterator;
 /** Every folder that may be read or written, as a driver at {@code home} sees them. */
 public record Folders(List<Folder> all, String home) {
     public Folders {
-        all = all.stream()
-                .sorted(Comparator.comparing(folder -> -folder.path().length()))
-                .toList();
+        Deque<Folder> innermostFirst = new ArrayDeque<>();
+        all.stream()
+                .sorted(Comparator.comparing(folder -> folder.path().length()))
+                .forEachOrdered(folder -> innermostFirst.addFirst(folder.within(innermostFirst.stream()
+                        .filter(outer -> folder.path().startsWith(outer.path()))
+                        .findFirst()
+                        .orElse(null))));
+        all = List.copyOf(innermostFirst);
     }
 
     /** The one with the longest path. */

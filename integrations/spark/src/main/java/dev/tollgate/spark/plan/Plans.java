@@ -42,6 +42,7 @@ public final class Plans {
 
     /** The plan with a value for each scalar subquery. */
     public static SparkPlan replaceSubqueries(SparkPlan plan, Function<ScalarSubquery, Literal> value) {
+        nodes(plan).forEach(Scan::shareFilesWithCopies);
         return withConstantsInFileScans(replace(
                 withoutSubqueriesInCacheScans(plan),
                 ScalarSubquery.class,

@@ -9,13 +9,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where some rows may go: to the sites that all the folders which they came from allow. */
+/** Where some rows may go: to the sites that all the folders which they came from allow, and all those around these. */
 public record Residency(List<Folder> sources) {
     public static final Residency ANYWHERE = new Residency(List.of());
 
     public Residency {
         sources = sources.stream()
+                .flatMap(Folder::holders)
                 .filter(folder -> folder.allowedSites() != null)
+                .map(folder -> folder.within(null))
                 .distinct()
                 .sorted(Comparator.comparing(Folder::name))
                 .toList();
@@ -64,11 +66,13 @@ public record Residency(List<Folder> sources) {
 
     /** Whether rows that are read back from that folder could go no further than these. */
     boolean isKeptBy(Folder destination) {
-        List<String> allowed = destination.allowedSites();
-        return isAnywhere()
-                || (allowed != null
-                        && allowsAll(allowed)
-                        && (!destination.aggregatesMayLeave() || ofAggregates().isAnywhere()));
+        Residency there = of(destination);
+        return isKeptBy(there) && ofAggregates().isKeptBy(there.ofAggregates());
+    }
+
+    private boolean isKeptBy(Residency other) {
+        List<String> allowed = other.sites();
+        return isAnywhere() || (allowed != null && allowsAll(allowed));
     }
 
     /** A sentence, with which a refusal begins. */

@@ -3,15 +3,23 @@ package dev.tollgate.spark.plan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.And;
+import org.apache.spark.sql.catalyst.expressions.AttributeReference;
+import org.apache.spark.sql.catalyst.expressions.BasePredicate;
+import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Predicate;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
@@ -25,7 +33,7 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** The files that one step of a plan reads, after partition pruning. */
 public final class Scan {
-    record File(InternalRow partitionValues, FileStatusWithMetadata status) {
+    record File(InternalRow partitionValues, FileStatusWithMetadata status, Optional<DeletionVector> vector) {
         long bytes() {
             return status.getLen();
         }
@@ -65,8 +73,8 @@ public final class Scan {
         }
     }
 
-    /** They wait for the file system, and need little processor time. */
-    private static final int THREADS = 32;
+    /** The step as Spark planned it. It keeps the files that it first listed, where a copy of it would list them anew. */
+    private static final TreeNodeTag<FileSourceScanExec> PLANNED = new TreeNodeTag<>("tollgate.planned");
 
     final FileSourceScanExec step;
     boolean keepsPartitions;
@@ -77,9 +85,12 @@ public final class Scan {
 
     Scan(FileSourceScanExec step, Folders folders) {
         this.step = step;
-        CollectionConverters.asJava(step.selectedPartitions().filePartitionIterator())
-                .forEachRemaining(partition -> CollectionConverters.asJava(partition.files())
-                        .forEachRemaining(file -> files.add(new File(partition.values(), file))));
+        partitions(step)
+                .forEachRemaining(partition -> Scala.list(partition.files())
+                        .forEach(file -> files.add(new File(
+                                partition.values(),
+                                file,
+                                DeletionVector.of(file, step.relation().fileFormat(), folders)))));
         Map<Folder, List<File>> byFolder = new TreeMap<>(Comparator.comparing(Folder::name));
         for (File file : files) {
             byFolder.computeIfAbsent(folders.of(file.status().getPath()), folder -> new ArrayList<>())
@@ -88,6 +99,38 @@ public final class Scan {
         byFolder.forEach((folder, own) -> shards.add(new Shard(this, folder, own)));
         new Listing(step, folders)
                 .check(files.stream().map(file -> file.status().getPath()).toList(), byFolder.keySet());
+    }
+
+    /** Spark passes a tag on to each copy of a step. */
+    static void shareFilesWithCopies(SparkPlan step) {
+        if (step instanceof FileSourceScanExec scan && scan.subqueries().nonEmpty()) {
+            scan.setTagValue(PLANNED, scan);
+        }
+    }
+
+    /** As in Spark, a subquery's value only leaves out partitions of what was listed without it. */
+    private static Iterator<PartitionDirectory> partitions(FileSourceScanExec step) {
+        FileSourceScanExec planned = step.getTagValue(PLANNED).getOrElse(() -> step);
+        var listed = planned.selectedPartitions()
+                .filePartitionIterator()
+                .map(partition -> new PartitionDirectory(
+                        partition.values(), partition.files().toList()));
+        if (planned.partitionFilters().equals(step.partitionFilters())) {
+            return CollectionConverters.asJava(listed);
+        }
+        BasePredicate wanted = Predicate.createInterpreted(bound(
+                step.partitionFilters().<Expression>reduce(And::new),
+                step.relation().partitionSchema()));
+        wanted.initialize(0);
+        return CollectionConverters.asJava(listed.filter(partition -> wanted.eval(partition.values())));
+    }
+
+    private static Expression bound(Expression filter, StructType columns) {
+        if (filter instanceof AttributeReference column) {
+            int index = columns.fieldIndex(column.name());
+            return new BoundReference(index, columns.apply(index).dataType(), true);
+        }
+        return filter.mapChildren(part -> bound(part, columns));
     }
 
     /** The table that a path or pattern is part of: all before its first wildcard or partition. */

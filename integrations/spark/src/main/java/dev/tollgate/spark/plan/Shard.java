@@ -67,6 +67,14 @@ public record Shard(Scan scan, Folder folder, List<Scan.File> files) {
         return files.stream().map(file -> file.status().getPath()).toList();
     }
 
+    /** By the {@link Folder#normal} path of each file that has one. */
+    public Map<String, DeletionVector> vectors() {
+        Map<String, DeletionVector> vectors = new LinkedHashMap<>();
+        files.forEach(file -> file.vector()
+                .ifPresent(vector -> vectors.put(Folder.normal(file.status().getPath()), vector)));
+        return vectors;
+    }
+
     public long bytes() {
         return files.stream().mapToLong(Scan.File::bytes).sum();
     }

@@ -33,7 +33,7 @@ final class Checksums {
     static @Nullable Checksums at(RelayClient relay) throws IOException {
         RemoteFile sums;
         try {
-            sums = relay.open();
+            sums = relay.open(null);
         } catch (RelayFault fault) {
             if (fault.isMissing()) {
                 return null;

@@ -1,7 +1,12 @@
 package dev.tollgate.spark.relay;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Copy;
+import dev.tollgate.spark.plan.DeletionVector;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.plan.Shard;
@@ -35,16 +40,32 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
     /** They wait for the file system and the relays, and need little processor time. */
     private static final int THREADS = 32;
 
-    /** By {@link Folder#normal} path. A folder with one copy has none. */
-    public Map<String, ListedFilesRdd.Wanted> of(Shard shard) {
-        Map<String, ListedFilesRdd.Wanted> wanted = new HashMap<>();
-        Folder folder = shard.folder();
+    /** What must hold to read each of its files, by {@link Folder#normal} path. A folder with one copy asks for nothing. */
+    public Map<String, List<ListedFilesRdd.Wanted>> of(Shard shard) {
+        Map<String, List<ListedFilesRdd.Wanted>> byDataFile = new HashMap<>();
+        wanted(shard, shard.folder(), shard.paths())
+                .forEach((file, wanted) -> byDataFile.put(Folder.normal(file), new ArrayList<>(List.of(wanted))));
+        Map<String, DeletionVector> vectors = shard.vectors();
+        Map<Path, ListedFilesRdd.Wanted> copiedVectors = new HashMap<>();
+        vectors.values().stream()
+                .collect(groupingBy(DeletionVector::folder, mapping(DeletionVector::file, toSet())))
+                .forEach((folder, files) -> copiedVectors.putAll(wanted(shard, folder, List.copyOf(files))));
+        vectors.forEach((file, vector) -> {
+            ListedFilesRdd.Wanted wanted = copiedVectors.get(vector.file());
+            if (wanted != null) {
+                byDataFile.computeIfAbsent(file, any -> new ArrayList<>()).add(wanted);
+            }
+        });
+        return byDataFile;
+    }
+
+    private Map<Path, ListedFilesRdd.Wanted> wanted(Shard shard, Folder folder, List<Path> files) {
+        Map<Path, ListedFilesRdd.Wanted> wanted = new HashMap<>();
         if (folder.hasCopies()) {
-            List<Path> files = shard.paths();
             List<Copy> copies = shard.scan().listedCopies(files, unknown -> listed(folder, unknown));
             for (int i = 0; i < files.size(); i++) {
                 Path file = files.get(i);
-                wanted.put(Folder.normal(file), new ListedFilesRdd.Wanted(copies.get(i), at(reader, folder, file)));
+                wanted.put(file, new ListedFilesRdd.Wanted(file, copies.get(i), at(reader, folder, file)));
             }
         }
         return wanted;

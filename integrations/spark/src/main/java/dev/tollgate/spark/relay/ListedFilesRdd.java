@@ -8,8 +8,8 @@ import java.io.Serializable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.function.FailableFunction;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.Partition;
@@ -40,18 +40,18 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
      *
      * @param ownCopy where the reading site's relay describes the copy that a task reads directly
      */
-    public record Wanted(Copy listed, RelayClient ownCopy) implements Serializable {}
+    public record Wanted(Path file, Copy listed, RelayClient ownCopy) implements Serializable {}
 
     private final RDD<InternalRow> scan;
     private final SerializableConfiguration conf;
-    private final Map<String, Wanted> copied;
+    private final Map<String, List<Wanted>> copied;
 
     /**
      * {@code conf} has the scan's options.
      *
-     * @param copied each file that has several copies, by its {@link Folder#normal} path
+     * @param copied for each data file's {@link Folder#normal} path, those of it and its deletion vector that have several copies
      */
-    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf, Map<String, Wanted> copied) {
+    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf, Map<String, List<Wanted>> copied) {
         super(scan, scan.elementClassTag());
         this.scan = scan;
         this.conf = new SerializableConfiguration(conf);
@@ -85,12 +85,13 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
 
         List<PartitionedFile> files = List.of(((FilePartition) partition).files());
         for (PartitionedFile file : files) {
-            String path = Folder.normal(file.toPath());
-            Wanted wanted = copied.get(path);
-            if (wanted != null) {
-                task.getLocalProperties().setProperty(LISTED_ETAG + path, wanted.listed.etag());
-            } else {
-                task.getLocalProperties().setProperty(LISTED_TIME + path, Long.toString(file.modificationTime()));
+            copiedFor(file)
+                    .forEach(wanted -> task.getLocalProperties()
+                            .setProperty(LISTED_ETAG + Folder.normal(wanted.file), wanted.listed.etag()));
+            if (listedEtag(file.toPath()) == null) {
+                task.getLocalProperties()
+                        .setProperty(
+                                LISTED_TIME + Folder.normal(file.toPath()), Long.toString(file.modificationTime()));
             }
             check(file);
         }
@@ -102,18 +103,42 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
         return scan.iterator(partition, task);
     }
 
+    private List<Wanted> copiedFor(PartitionedFile file) {
+        return copied.getOrDefault(Folder.normal(file.toPath()), List.of());
+    }
+
     private void check(PartitionedFile listed) {
         Path file = listed.toPath();
-        Wanted wanted = copied.get(Folder.normal(file));
+        long length = reading(file, files -> files.getFileStatus(file)).getLen();
+        if (length != listed.fileSize()) {
+            throw new PlacementException(
+                    "The driver listed " + file + " with " + listed.fileSize() + " bytes, but this site finds " + length
+                            + ". Bring the folder's copies up to date, and run REFRESH TABLE.");
+        }
+        copiedFor(listed).forEach(this::checkCopy);
+    }
+
+    /** A read through the relay names the digest in its requests. */
+    private void checkCopy(Wanted wanted) {
+        Path file = wanted.file;
+        long modifiedMs = reading(file, files -> files.getFileStatus(file)).getModificationTime();
+        if (wanted.listed.modifiedMs() != modifiedMs) {
+            throw new PlacementException(
+                    "The driver's " + file + " was modified at " + Instant.ofEpochMilli(wanted.listed.modifiedMs())
+                            + ", but this site's copy at " + Instant.ofEpochMilli(modifiedMs) + "." + CURE);
+        }
+        if (!reading(
+                file,
+                files -> files instanceof RelayFileSystem
+                        || Copy.nameSameBytes(
+                                wanted.listed.etag(), wanted.ownCopy.copy().etag()))) {
+            throw new PlacementException(otherBytes(file));
+        }
+    }
+
+    private <T> T reading(Path file, FailableFunction<FileSystem, T, IOException> look) {
         try {
-            FileSystem files = file.getFileSystem(conf.value());
-            check(listed, files.getFileStatus(file), wanted);
-            if (wanted != null
-                    && !(files instanceof RelayFileSystem)
-                    && !Copy.nameSameBytes(
-                            wanted.listed.etag(), wanted.ownCopy.copy().etag())) {
-                throw new PlacementException(otherBytes(file));
-            }
+            return look.apply(file.getFileSystem(conf.value()));
         } catch (IOException fault) {
             throw new PlacementException(
                     fault instanceof RelayFault refusal && refusal.isOtherVersion()
@@ -125,20 +150,5 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
 
     private static String otherBytes(Path file) {
         return "This site finds other bytes in " + file + " than the driver listed." + CURE;
-    }
-
-    private static void check(PartitionedFile listed, FileStatus found, @Nullable Wanted wanted) {
-        Path file = listed.toPath();
-        if (found.getLen() != listed.fileSize()) {
-            throw new PlacementException("The driver listed " + file + " with " + listed.fileSize()
-                    + " bytes, but this site finds " + found.getLen()
-                    + ". Bring the folder's copies up to date, and run REFRESH TABLE.");
-        }
-        if (wanted != null && wanted.listed.modifiedMs() != found.getModificationTime()) {
-            throw new PlacementException(
-                    "The driver's " + file + " was modified at " + Instant.ofEpochMilli(wanted.listed.modifiedMs())
-                            + ", but this site's copy at " + Instant.ofEpochMilli(found.getModificationTime())
-                            + "." + CURE);
-        }
     }
 }

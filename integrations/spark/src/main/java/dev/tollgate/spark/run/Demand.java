@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,10 +31,12 @@ final class Demand {
      *
      * @param first that of its first shard, which has its cores and its output, or -1 if it has run. The other
      *     shards follow it.
+     * @param vectors those that bring the deletion vectors in each folder
      * @param broadcasts those that bring each feed's rows from the driver's site
      * @param outputs for a work that has run, the one that fetches its output from each site
      */
-    record Inputs(int first, Map<Fragment, Integer> broadcasts, Map<String, Integer> outputs) {}
+    record Inputs(
+            int first, Map<Folder, Integer> vectors, Map<Fragment, Integer> broadcasts, Map<String, Integer> outputs) {}
 
     final List<Input> inputs = new ArrayList<>();
 
@@ -94,7 +98,7 @@ final class Demand {
         for (Work work : works) {
             int most = 1
                     + (work.made == null
-                            ? work.shards().size() + work.broadcasts().size()
+                            ? inputsToRun(work)
                             : work.gbAbroad(home).size());
             if (!inputs.isEmpty() && inputs.size() + most > Query.MAX_INPUTS) {
                 break;
@@ -102,6 +106,10 @@ final class Demand {
             byWork.put(work, work.made == null ? addToRun(work) : addToFetch(work));
         }
         return this;
+    }
+
+    private static int inputsToRun(Work work) {
+        return work.shards().size() + work.vectors().size() + work.broadcasts().size();
     }
 
     private Inputs addToRun(Work work) {
@@ -117,13 +125,13 @@ final class Demand {
         int cores = quoted ? 0 : run.cores();
         if (work.shards().isEmpty()) {
             add("final steps", List.of(home), 0, cores, null, List.of(home));
-            return new Inputs(first, Map.of(), Map.of());
+            return new Inputs(first, Map.of(), Map.of(), Map.of());
         }
         // Tollgate cannot weigh an output that it is not told of.
         boolean atHome = work.staysAtHome()
                 || (!withOutput && run.site().equals(home) && work.part.steps().allows(home));
         List<String> only = atHome ? List.of(home) : work.part.steps().sites();
-        String group = work.shards().size() + work.broadcasts().size() > 1 || only != null ? "join-" + first : null;
+        String group = inputsToRun(work) > 1 || only != null ? "join-" + first : null;
         for (Shard shard : work.shards()) {
             boolean leads = inputs.size() == first;
             inputs.add(new Input(
@@ -134,8 +142,19 @@ final class Demand {
                     leads && withOutput ? declared(run.outputGb()) : 0,
                     work.fragment.kind == Fragment.Kind.SPLIT && run.cores() > 1 && shard.canSplit(),
                     group,
-                    estimates.living(shard.folder().allowedSites())));
+                    estimates.living(Residency.of(shard.folder()).sites())));
         }
+        Map<Folder, Integer> vectors = new HashMap<>();
+        work.vectors()
+                .forEach((folder, own) -> vectors.put(
+                        folder,
+                        add(
+                                "deletion vectors",
+                                estimates.copies(folder),
+                                declared(Estimates.vectorGb(own)),
+                                0,
+                                group,
+                                estimates.living(Residency.of(folder).sites()))));
         Map<Fragment, Integer> broadcasts = new HashMap<>();
         for (Fragment feed : work.broadcasts()) {
             List<String> allowed = estimates.living(feed.output().sites());
@@ -145,7 +164,7 @@ final class Demand {
         if (only != null) {
             add("its steps", List.of(home), 0, 0, group, estimates.living(only));
         }
-        return new Inputs(first, broadcasts, Map.of());
+        return new Inputs(first, vectors, broadcasts, Map.of());
     }
 
     /** They are inputs that must go home, since a result's route cannot be kept away from any site. */
@@ -159,7 +178,7 @@ final class Demand {
             cross(site, gb);
             outputs.put(site, add("finished output", List.of(site), declared(gb), 0, HOME_GROUP, allowed));
         });
-        return new Inputs(-1, Map.of(), outputs);
+        return new Inputs(-1, Map.of(), Map.of(), outputs);
     }
 
     private void cross(String site, double gb) {

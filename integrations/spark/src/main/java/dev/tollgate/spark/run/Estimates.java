@@ -2,6 +2,7 @@ package dev.tollgate.spark.run;
 
 import dev.tollgate.sizing.Usage;
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.DeletionVector;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Residency;
@@ -33,6 +34,9 @@ final class Estimates {
 
     /** A relay counts each request against the query's allowance, and the smallest file takes four. */
     private static final long REQUEST_BYTES_PER_FILE = 1200;
+
+    /** Its requests, and the least that is read of its file and of that file's checksums. */
+    private static final long EXTRA_BYTES_PER_VECTOR = REQUEST_BYTES_PER_FILE + (8 << 10);
 
     /**
      * What a work needs in order to run.
@@ -91,6 +95,13 @@ final class Estimates {
         return (bytes + REQUEST_BYTES_PER_FILE * shard.files().size()) / 1e9;
     }
 
+    static double vectorGb(List<DeletionVector> vectors) {
+        return vectors.stream()
+                        .mapToLong(vector -> vector.bytes() + EXTRA_BYTES_PER_VECTOR)
+                        .sum()
+                / 1e9;
+    }
+
     List<String> copies(Folder folder) {
         List<String> living =
                 folder.sites().stream().filter(site -> !lost.contains(site)).toList();
@@ -140,6 +151,7 @@ final class Estimates {
                 : Stream.of(
                                 Stream.of(work.part.steps()),
                                 work.shards().stream().map(shard -> Residency.of(shard.folder())),
+                                work.vectors().keySet().stream().map(Residency::of),
                                 work.broadcasts().stream().map(Fragment::output))
                         .flatMap(residencies -> residencies)
                         .allMatch(residency -> residency.allows(site));
@@ -147,12 +159,15 @@ final class Estimates {
 
     private Map<String, Double> readGb(Work work, String site) {
         Map<String, Double> gb = new HashMap<>();
-        for (Shard shard : work.shards()) {
-            List<String> copies = copies(shard.folder());
+        Map<Folder, Double> byFolder = new HashMap<>();
+        work.shards().forEach(shard -> byFolder.merge(shard.folder(), readGb(shard), Double::sum));
+        work.vectors().forEach((folder, vectors) -> byFolder.merge(folder, vectorGb(vectors), Double::sum));
+        byFolder.forEach((folder, folderGb) -> {
+            List<String> copies = copies(folder);
             if (!copies.contains(site)) {
-                gb.merge(copies.contains(home) ? site : Collections.min(copies), readGb(shard), Double::sum);
+                gb.merge(copies.contains(home) ? site : Collections.min(copies), folderGb, Double::sum);
             }
-        }
+        });
         if (!site.equals(home)) {
             work.broadcasts().forEach(feed -> gb.merge(site, madeGb(feed), Double::sum));
         }

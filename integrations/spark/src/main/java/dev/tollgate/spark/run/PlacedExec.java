@@ -23,6 +23,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.plans.physical.Partitioning;
 import org.apache.spark.sql.execution.CollectMetricsExec;
+import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
@@ -34,6 +35,9 @@ import scala.jdk.javaapi.CollectionConverters;
 /** A plan that runs only once Tollgate has admitted it. Its rows end up in files at the driver's site. */
 public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     private static final long serialVersionUID = 1;
+
+    /** An index that is of one version already. To list it can take a query, whose refusal an RDD would never forget. */
+    private static final String DELTA_SNAPSHOT = "org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex";
 
     /** Rows that were made for a cache, before Spark asked for them. */
     private record Ready(RDD<InternalRow> rows, Residency residency) {}
@@ -154,6 +158,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         if (ready != null) {
             return ready.rows();
         }
+        fixFiles(value.plan);
         return new DeferredRdd(
                 sparkContext(),
                 () -> session()
@@ -187,7 +192,27 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         }
     }
 
+    /**
+     * Has each scan list its files, which it then keeps for as long as its DataFrame. Plain Spark does so when it makes the RDD.
+     * A scan that waited for its turn would see a later version of its table, after a refusal or in an RDD that runs later.
+     */
+    private static void fixFiles(SparkPlan step) {
+        if (step instanceof PlacedExec placed) {
+            fixFiles(placed.plan());
+            return;
+        }
+        if (step instanceof InMemoryTableScanExec cached) {
+            fixFiles(cached.relation().cachedPlan());
+        } else if (step instanceof FileSourceScanExec scan
+                && !scan.relation().location().getClass().getName().equals(DELTA_SNAPSHOT)) {
+            scan.selectedPartitions();
+        }
+        Scala.list(step.subqueries()).forEach(PlacedExec::fixFiles);
+        Plans.children(step).forEach(PlacedExec::fixFiles);
+    }
+
     public Statement statement() {
+        fixFiles(value.plan);
         return new Statement(session(), observer -> value.observers.put(observer.name(), observer));
     }
 

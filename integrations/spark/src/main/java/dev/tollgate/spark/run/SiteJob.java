@@ -65,12 +65,12 @@ import scala.concurrent.duration.Duration;
  */
 final class SiteJob {
     /**
-     * @param relay the site's own, at the shard's folder
+     * @param relays the site's own, at the shard's folder and at those of its deletion vectors
      * @param slice its partitions that this site reads, or null for all
      */
     record Read(
             Shard shard,
-            RelayClient relay,
+            Map<Folder, RelayClient> relays,
             ListedCopies copies,
             @Nullable List<FilePartition> slice) {}
 
@@ -205,13 +205,12 @@ final class SiteJob {
     /** The scan as it is, if it reads the only copy, or all of the driver's. */
     private SparkPlan checked(FileSourceScanExec scan, List<Read> together) {
         boolean atHome = pin.site().name().equals(statement.application.settings.home());
-        boolean copied =
-                together.stream().anyMatch(read -> read.shard().folder().hasCopies());
+        boolean copied = relays(together).keySet().stream().anyMatch(Folder::hasCopies);
         boolean whole = together.stream().allMatch(read -> read.slice() == null);
         if (isLocal(together) && (!copied || (atHome && whole))) {
             return scan;
         }
-        Map<String, ListedFilesRdd.Wanted> wanted = new HashMap<>();
+        Map<String, List<ListedFilesRdd.Wanted>> wanted = new HashMap<>();
         together.forEach(read -> wanted.putAll(read.copies().of(read.shard())));
         Configuration conf = statement
                 .session
@@ -222,15 +221,23 @@ final class SiteJob {
 
     /** One scan has one file system, so if any of its folders is elsewhere, all come through the relay. */
     private Map<String, String> options(List<Read> together) {
-        Map<Folder, RelayClient> relays = new HashMap<>();
-        together.forEach(read -> relays.put(read.shard().folder(), read.relay()));
-        return isLocal(together) ? Map.of() : RelayFileSystem.options(relays, context.hadoopConfiguration());
+        return isLocal(together) ? Map.of() : RelayFileSystem.options(relays(together), context.hadoopConfiguration());
     }
 
     private boolean isLocal(List<Read> together) {
-        return together.stream()
-                .allMatch(read ->
-                        read.shard().folder().sites().contains(pin.site().name()));
+        return relays(together).keySet().stream()
+                .allMatch(folder -> folder.sites().contains(pin.site().name()));
+    }
+
+    /** A folder that has both data files and vectors is read along the data's route, which has the larger allowance. */
+    private static Map<Folder, RelayClient> relays(List<Read> together) {
+        Map<Folder, RelayClient> relays = new HashMap<>();
+        together.forEach(read -> read.relays()
+                .forEach((folder, relay) -> relays.merge(
+                        folder,
+                        relay,
+                        (other, own) -> folder.equals(read.shard().folder()) ? own : other)));
+        return relays;
     }
 
     private SparkPlan top(TakeOrderedAndProjectExec top) {

@@ -9,6 +9,8 @@ import dev.tollgate.sizing.Usage;
 import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.Pin;
 import dev.tollgate.spark.executors.Slots;
+import dev.tollgate.spark.plan.DeletionVector;
+import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Interleaving;
 import dev.tollgate.spark.plan.Shard;
@@ -30,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.execution.datasources.FilePartition;
@@ -199,23 +202,35 @@ final class Stage {
         if (shares.size() == 1 && interleaving == null) {
             String site = shares.keySet().iterator().next();
             List<SiteJob.Read> all = new ArrayList<>();
-            work.shards().forEach(shard -> all.add(read(id, inputs.first() + all.size(), site, shard, null)));
+            work.shards().forEach(shard -> all.add(read(id, inputs, all.size(), site, shard, null)));
             return Map.of(site, all);
         }
         Shard shard = work.shards().get(0);
         shard.deal(interleaving == null ? shard.partitions() : interleaving.piecesOf(shard), shares)
-                .forEach((site, slice) -> reads.put(site, List.of(read(id, inputs.first(), site, shard, slice))));
+                .forEach((site, slice) -> reads.put(site, List.of(read(id, inputs, 0, site, shard, slice))));
         return reads;
     }
 
-    private SiteJob.Read read(String id, int input, String site, Shard shard, @Nullable List<FilePartition> slice) {
-        RelayClient relay = shard.folder().sites().contains(site) ? application.relay(site) : used(site);
+    /** {@code index} is the shard's place in its work. */
+    private SiteJob.Read read(
+            String id, Demand.Inputs inputs, int index, String site, Shard shard, @Nullable List<FilePartition> slice) {
+        Map<Folder, Integer> opened = new HashMap<>(inputs.vectors());
+        opened.keySet()
+                .retainAll(shard.vectors().values().stream()
+                        .map(DeletionVector::folder)
+                        .collect(Collectors.toSet()));
+        opened.put(shard.folder(), inputs.first() + index);
+        Map<Folder, RelayClient> relays = new HashMap<>();
+        opened.forEach((folder, input) -> relays.put(
+                folder,
+                (folder.sites().contains(site) ? application.relay(site) : used(site))
+                        .input(id, input, folder.name())));
         ListedCopies copies = new ListedCopies(
                 holder -> application.relay(holder).copies(id),
                 settings.home(),
                 site,
                 shard.scan().conf());
-        return new SiteJob.Read(shard, relay.input(id, input, shard.folder().name()), copies, slice);
+        return new SiteJob.Read(shard, relays, copies, slice);
     }
 
     private Map<Fragment, RelayClient> broadcasts(String id, Demand.Inputs inputs, String site) {
@@ -264,6 +279,7 @@ final class Stage {
     private Set<String> resourcesOf(Work work) {
         Demand.Inputs inputs = demand.of(work);
         Set<Integer> own = new HashSet<>(inputs.broadcasts().values());
+        own.addAll(inputs.vectors().values());
         own.addAll(inputs.outputs().values());
         if (inputs.first() >= 0) {
             IntStream.range(0, Math.max(1, work.shards().size())).forEach(shard -> own.add(inputs.first() + shard));

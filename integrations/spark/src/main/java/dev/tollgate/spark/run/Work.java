@@ -1,13 +1,17 @@
 package dev.tollgate.spark.run;
 
+import dev.tollgate.spark.plan.DeletionVector;
+import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Shard;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,13 @@ final class Work {
 
     List<Shard> shards() {
         return part.shards();
+    }
+
+    /** The deletion vectors that its tasks open, by their folder. */
+    Map<Folder, List<DeletionVector>> vectors() {
+        return shards().stream()
+                .flatMap(shard -> shard.vectors().values().stream())
+                .collect(Collectors.groupingBy(DeletionVector::folder, LinkedHashMap::new, Collectors.toList()));
     }
 
     Stream<Output> outputs() {

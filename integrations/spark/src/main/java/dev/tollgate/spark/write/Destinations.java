@@ -8,8 +8,6 @@ import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import java.io.IOException;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,9 +32,6 @@ import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
-import org.apache.spark.sql.execution.datasources.jdbc.JdbcOptionsInWrite;
-import org.apache.spark.sql.execution.datasources.jdbc.JdbcRelationProvider;
-import org.apache.spark.sql.execution.datasources.jdbc.JdbcUtils;
 import org.apache.spark.sql.execution.datasources.v2.AppendDataExecV1;
 import org.apache.spark.sql.execution.datasources.v2.AtomicCreateTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.AtomicReplaceTableAsSelectExec;
@@ -44,11 +39,9 @@ import org.apache.spark.sql.execution.datasources.v2.CreateTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.CreateTableExec;
 import org.apache.spark.sql.execution.datasources.v2.ReplaceTableAsSelectExec;
 import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
-import org.apache.spark.sql.jdbc.JdbcDialects;
 import org.apache.spark.sql.sources.CreatableRelationProvider;
 import org.apache.spark.sql.sources.DataSourceRegister;
 import scala.Option;
-import scala.collection.immutable.Map;
 
 /** Refuses a write that goes where this driver may not write, or that could change something before it is admitted. */
 public record Destinations(SparkSession session, Folders folders) {
@@ -82,7 +75,7 @@ public record Destinations(SparkSession session, Folders folders) {
                     .filter(table -> !residencyUnder(table).allows(folders.home()) || !hasDeltaLog(table)));
         } else if (command instanceof ExecutedCommandExec run
                 && run.cmd() instanceof CreateDataSourceTableAsSelectCommand create) {
-            checkCreation(create.table(), create.mode());
+            checkCreation(create.table());
         } else if (command instanceof ExecutedCommandExec run
                 && run.cmd() instanceof InsertIntoDataSourceCommand insert) {
             if (insert.overwrite()
@@ -103,9 +96,7 @@ public record Destinations(SparkSession session, Folders folders) {
                 throw changesFirst("A write in " + save.mode() + " mode to this source");
             }
             checkPath(save.options().get("path"));
-            if (save.dataSource() instanceof JdbcRelationProvider) {
-                checkDatabaseHas(save.options());
-            }
+
         } else if (command instanceof ExecutedCommandExec run
                 && DELTA_CHANGES.matcher(run.cmd().getClass().getName()).matches()) {
             checkTarget(run.cmd());
@@ -200,15 +191,12 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     /** Spark makes a new table by an overwrite, whatever the mode. One of files is a command of its own, and is checked then. */
-    private void checkCreation(CatalogTable table, SaveMode mode) {
+    private void checkCreation(CatalogTable table) {
         Class<?> source = DataSource.lookupDataSource(
                 table.provider().get(), session.sessionState().conf());
         if (CreatableRelationProvider.class.isAssignableFrom(source)
                 && !session.sessionState().catalog().tableExists(table.identifier())) {
             throw changesFirst("A write to a new table of " + table.provider().get());
-        }
-        if (source == JdbcRelationProvider.class && mode == SaveMode.Append) {
-            checkDatabaseHas(table.storage().properties());
         }
     }
 
@@ -252,21 +240,6 @@ public record Destinations(SparkSession session, Folders folders) {
         }
     }
 
-    /** Spark creates a missing table before it starts the job that appends to it. */
-    private static void checkDatabaseHas(Map<String, String> options) {
-        var table = new JdbcOptionsInWrite(options);
-        try (Connection database =
-                JdbcDialects.get(table.url()).createConnectionFactory(table).apply(-1)) {
-            if (!JdbcUtils.tableExists(database, table)) {
-                throw new PlacementException(
-                        "The database shows no table " + table.table() + ". Spark would create it"
-                                + " before Tollgate has admitted the query, and a refusal could not undo that. Create the table first.");
-            }
-        } catch (SQLException failure) {
-            throw new PlacementException("Tollgate cannot tell whether " + table.table() + " exists.", failure);
-        }
-    }
-
     private Residency residencyUnder(Path path) {
         return folders.residencyUnder(Plans.qualified(path, conf()));
     }
@@ -285,7 +258,7 @@ public record Destinations(SparkSession session, Folders folders) {
         return session.sparkContext().hadoopConfiguration();
     }
 
-    private static PlacementException changesFirst(String what) {
+    static PlacementException changesFirst(String what) {
         return new PlacementException(
                 what + " would create, empty or drop its table before Tollgate has admitted the query,"
                         + " and a refusal could not undo that. Append to it, or write to a table of files.");

@@ -5,12 +5,13 @@ import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.run.Application;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
-import java.util.WeakHashMap;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
@@ -18,10 +19,10 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CatalogTablePartition;
 import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
-import org.apache.spark.sql.catalyst.catalog.DropTablePreEvent;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogWithListener;
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation;
+import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
@@ -41,8 +42,32 @@ public final class DroppedTable {
     /** From the drop until the same thread plans the command that makes the new table. */
     private static final ThreadLocal<DroppedTable> PENDING = new ThreadLocal<>();
 
-    private static final Set<ExternalCatalog> WATCHED =
-            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+    /** A session's way to the catalog. A listener would not do: Spark only logs its fault, and then drops the table. */
+    private static final class Watched extends ExternalCatalogWithListener {
+        private final SparkSession session;
+
+        Watched(SparkSession session) {
+            super(session.sharedState().externalCatalog());
+            this.session = session;
+        }
+
+        @Override
+        public ExternalCatalog unwrapped() {
+            return session.sharedState().externalCatalog().unwrapped();
+        }
+
+        @Override
+        public void dropTable(String database, String name, boolean ifExists, boolean purge) {
+            Runnable drop = () -> super.dropTable(database, name, ifExists, purge);
+            if (isDropping()) {
+                DroppedTable dropped = new DroppedTable(session, database, name);
+                dropped.setAsideFor(drop);
+                PENDING.set(dropped);
+            } else {
+                drop.run();
+            }
+        }
+    }
 
     private final ExternalCatalog catalog;
     private final CatalogTable table;
@@ -52,44 +77,64 @@ public final class DroppedTable {
     /** Null for a view, and for an external table, whose files a drop leaves. */
     private @Nullable Path aside;
 
-    private DroppedTable(SparkSession session, DropTablePreEvent drop) throws IOException {
+    private DroppedTable(SparkSession session, String database, String name) {
         catalog = session.sharedState().externalCatalog();
-        table = catalog.getTable(drop.database(), drop.name());
+        table = catalog.getTable(database, name);
         partitions = table.tracksPartitionsInCatalog()
                         && table.partitionColumnNames().nonEmpty()
-                ? catalog.listPartitions(drop.database(), drop.name(), Option.empty())
+                ? catalog.listPartitions(database, name, Option.empty())
                 : Scala.seq(List.of());
         conf = session.sparkContext().hadoopConfiguration();
-        if (hasOwnFolder(table, conf)) {
-            aside = besides(location());
-            move(location(), aside);
+    }
+
+    private void setAsideFor(Runnable drop) {
+        try {
+            if (hasOwnFolder(table, conf)) {
+                aside = besides(location());
+                move(location(), aside);
+            }
+            drop.run();
+        } catch (Exception fault) {
+            Path moved = aside;
+            if (moved != null) {
+                Failable.run(() -> moveBack(moved, location()));
+            }
+            throw fault instanceof IOException
+                    ? new PlacementException(cannotSetAside(table) + fault.getMessage(), fault)
+                    : ExceptionUtils.asRuntimeException(fault);
         }
     }
 
+    /** An object store moves a folder file by file, so a move that failed may have taken some. */
+    private void moveBack(Path from, Path to) throws IOException {
+        if (!files().exists(from)) {
+            return;
+        }
+        if (!files().exists(to)) {
+            move(from, to);
+            return;
+        }
+        if (files().getFileStatus(from).isDirectory()) {
+            for (FileStatus entry : files().listStatus(from)) {
+                moveBack(entry.getPath(), new Path(to, entry.getPath().getName()));
+            }
+        }
+        files().delete(from, true);
+    }
+
     /**
-     * For each analyzed plan. Spark looks a table up before it drops it. That is the last chance to refuse, and until then
-     * the catalog may not be open.
+     * For each analyzed plan. Spark looks a table up before it drops it. Until then the catalog may not be open.
      */
     public static void beforeAnyDrop(SparkSession session, LogicalPlan plan) {
         CatalogTable table = plan instanceof SubqueryAlias alias ? tableOf(alias.child()) : null;
-        if (table == null) {
+        if (table == null || !isDropping()) {
             return;
         }
-        if (isDropping()) {
-            new Destinations(session, Application.of(session).settings.folders()).checkDrop(table);
-            checkRoomBeside(table, session.sparkContext().hadoopConfiguration());
-        }
-        if (WATCHED.add(session.sharedState().externalCatalog())) {
-            ExternalCatalogWithListener catalog = session.sharedState().externalCatalog();
-            catalog.addListener(event -> {
-                if (event instanceof DropTablePreEvent drop && isDropping()) {
-                    try {
-                        PENDING.set(new DroppedTable(session, drop));
-                    } catch (IOException fault) {
-                        throw new UncheckedIOException(fault);
-                    }
-                }
-            });
+        new Destinations(session, Application.of(session).settings.folders()).checkDrop(table);
+        checkRoomBeside(table, session.sparkContext().hadoopConfiguration());
+        SessionCatalog tables = session.sessionState().catalog();
+        if (!(tables.externalCatalog() instanceof Watched)) {
+            Failable.run(() -> FieldUtils.writeField(tables, "externalCatalog", new Watched(session), true));
         }
     }
 
@@ -117,7 +162,7 @@ public final class DroppedTable {
         return new Path(location.getParent(), "." + location.getName() + "-dropped-" + UUID.randomUUID());
     }
 
-    /** Spark only logs a listener's fault, and then drops the table. So what would keep it from being set aside must show first. */
+    /** Where Hadoop cannot rename a folder it copies it, so what would stop the move should show before it begins. */
     static void checkRoomBeside(CatalogTable table, Configuration conf) {
         try {
             if (hasOwnFolder(table, conf)) {

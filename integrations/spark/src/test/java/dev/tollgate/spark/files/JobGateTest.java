@@ -20,6 +20,7 @@ import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.spark.api.java.JavaRDDLike;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
@@ -103,6 +104,18 @@ class JobGateTest {
         copied = Files.createDirectories(lake.resolve("copied"));
         FileUtils.cleanDirectory(copied.toFile());
         context.hadoopConfiguration().unset(FileInputFormat.PATHFILTER_CLASS);
+    }
+
+    @Test
+    void anRddIsNotWrittenToOneOfSeveralCopies() {
+        var rows = context.parallelize(List.of("a"), 1);
+        String folder = copied.resolve("out").toString();
+        assertThatThrownBy(() -> rows.saveAsTextFile(folder + "/day=1")).hasMessageContaining("is kept at [fra, sin]");
+        assertThatThrownBy(() -> rows.saveAsObjectFile(folder)).hasMessageContaining("is kept at [fra, sin]");
+        assertThatThrownBy(() -> rows.zip(rows)
+                        .saveAsNewAPIHadoopFile(folder, String.class, String.class, TextOutputFormat.class))
+                .hasStackTraceContaining("is kept at [fra, sin]");
+        assertThat(copied).isEmptyDirectory();
     }
 
     @ParameterizedTest

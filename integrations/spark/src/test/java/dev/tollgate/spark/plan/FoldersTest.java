@@ -9,6 +9,7 @@ import dev.tollgate.spark.PlacementException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +25,8 @@ class FoldersTest {
                     new Folder("copied", "file:/copied/", List.of("fra", "iad"), null, false),
                     new Folder("europe", "file:/europe/", FRA, EUROPE, false),
                     new Folder("counted", "file:/counted/", FRA, EUROPE, true),
+                    new Folder("silent", "file:/europe/silent/", FRA, null, false),
+                    new Folder("lax", "file:/europe/lax/", FRA, List.of("fra", "iad"), true),
                     new Folder("part", "file:/loose/origin=fra/", FRA, FRA, false)),
             "fra");
 
@@ -49,6 +52,9 @@ class FoldersTest {
             /europe  | /counted/t    | rules are looser
             /europe  | /loose        | does not know at which site
             /open/inner | /europe/t  | rules are looser
+            /europe/silent | /open/t | rules are looser
+            /europe | /europe/silent |
+            /europe | /europe/lax    |
             """)
     void rowsAreWrittenOnlyWhereTheirRulesStillHold(String source, String table, String refusal) {
         Residency rows = Residency.of(folders.of(new Path(source)));
@@ -85,5 +91,13 @@ class FoldersTest {
     })
     void aPartitionOrPatternBelongsToTheTableAboveIt(String path, String table) {
         assertThat(Scan.tableOf(new Path(path))).isEqualTo(new Path(table));
+    }
+
+    @Test
+    void aFolderHasTheRulesOfThoseAroundItToo() {
+        assertThat(folders.residencyUnder(new Path("/europe/silent/a")).sites()).isEqualTo(EUROPE);
+        Residency both = Residency.of(folders.of(new Path("/europe/lax/a")));
+        assertThat(both.sites()).isEqualTo(FRA);
+        assertThat(both.ofAggregates().sites()).isEqualTo(EUROPE);
     }
 }

@@ -205,10 +205,11 @@ class DestinationsTest {
         check("CREATE TABLE own.files USING parquet AS SELECT 1 AS id");
     }
 
+    /** The database is asked as the command runs, so a table that is dropped after it was planned is not made again. */
     @Test
     void anAppendDoesNotCreateADatabasesTable() {
         destinations.check(appendByJdbc("present"));
-        assertThatThrownBy(() -> destinations.check(appendByJdbc("absent")))
+        assertThatThrownBy(JdbcAppend.putIn(spark, appendByJdbc("absent"))::executeCollect)
                 .isInstanceOf(PlacementException.class)
                 .hasMessageContaining("Create the table first");
     }

@@ -5,10 +5,20 @@ import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.sql.execution.datasources.jdbc.DriverWrapper;
 
-/** A JDBC driver whose only table is {@code present}. */
+/** A JDBC driver whose only lasting table is {@code present}. */
 public final class FakeDatabase extends DriverWrapper {
+    /** Each that was not prepared, such as a CREATE TABLE. */
+    public static final List<String> STATEMENTS = new CopyOnWriteArrayList<>();
+
+    /** The table {@code fleeting} is dropped once it has been asked about this often. */
+    public static final AtomicInteger SIGHTINGS_LEFT = new AtomicInteger();
+
     public FakeDatabase() {
         super(fake(Driver.class));
     }
@@ -21,10 +31,17 @@ public final class FakeDatabase extends DriverWrapper {
                     case "acceptsURL" -> arguments[0].equals("jdbc:fake:");
                     case "connect" -> arguments[0].equals("jdbc:fake:") ? fake(Connection.class) : null;
                     case "prepareStatement" -> {
-                        if (!arguments[0].toString().contains("present")) {
+                        String sql = arguments[0].toString();
+                        if (!sql.contains("present")
+                                && !(sql.contains("fleeting") && SIGHTINGS_LEFT.getAndDecrement() > 0)) {
                             throw new SQLException("There is no such table.", "42S02");
                         }
                         yield fake(PreparedStatement.class);
+                    }
+                    case "createStatement" -> fake(Statement.class);
+                    case "executeUpdate" -> {
+                        STATEMENTS.add(arguments[0].toString());
+                        yield 0;
                     }
                     default -> null;
                 }));
