@@ -19,9 +19,15 @@ final class Hedging {
 
     private final Vertx vertx;
     private final List<String> urls;
+    private final long patienceMs;
     private volatile int lastToAnswer;
 
     Hedging(Vertx vertx, List<String> urls) {
+        this(vertx, urls, PATIENCE_MS);
+    }
+
+    Hedging(Vertx vertx, List<String> urls, long patienceMs) {
+        this.patienceMs = patienceMs;
         this.vertx = vertx;
         this.urls = urls;
     }
@@ -52,7 +58,7 @@ final class Hedging {
                     askNode(turn + 1);
                 }
             };
-            long timer = vertx.setTimer(PATIENCE_MS, id -> passOn.run());
+            long timer = vertx.setTimer(patienceMs, id -> passOn.run());
             var unused = call.apply(urls.get(node)).onComplete(reply -> {
                 vertx.cancelTimer(timer);
                 if (reply.succeeded() || reply.cause() instanceof ReadRefusal) {

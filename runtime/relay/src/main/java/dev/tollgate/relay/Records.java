@@ -2,6 +2,7 @@ package dev.tollgate.relay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
@@ -36,6 +37,9 @@ final class Records {
     /** The topology is the first cell's, so its silence says nothing of which node to ask about a lease. */
     private final Hedging topologyNodes;
 
+    /** Each node asks every cell, and waits for those that are silent. So a slow answer is no reason to ask another. */
+    private final Hedging capacityNodes;
+
     private final Turns turns;
 
     Records(Vertx vertx, @Nullable Tls tls, List<String> urls, Estate founding) {
@@ -43,6 +47,7 @@ final class Records {
         this.vertx = vertx;
         nodes = new Hedging(vertx, urls);
         topologyNodes = new Hedging(vertx, urls);
+        capacityNodes = new Hedging(vertx, urls, TIMEOUT_MS);
         HttpClientOptions options = new HttpClientOptions();
         if (tls != null) {
             tls.secure(options);
@@ -65,6 +70,14 @@ final class Records {
         return getTopology(authorization)
                 .compose(body ->
                         vertx.executeBlocking(() -> Json.parseReply(body.getBytes(), TopologyView.class), false));
+    }
+
+    /** Any token may read it.  */
+    Future<CapacityView> capacity(String authorization) {
+        return capacityNodes
+                .ask(url -> ask(url + "/v1/capacity", authorization, ""))
+                .compose(body ->
+                        vertx.executeBlocking(() -> Json.parseReply(body.getBytes(), CapacityView.class), false));
     }
 
     /** Fails unless the cluster takes the token. Any token may read the topology. */

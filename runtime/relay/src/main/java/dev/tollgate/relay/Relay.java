@@ -91,7 +91,7 @@ public final class Relay implements AutoCloseable {
         Records records = new Records(vertx, tls, settings.urls(), founding);
         LeaseWatches leases = new LeaseWatches(
                 records,
-                new Topologies(vertx, records::topology, founding, rates, settings.scale()),
+                new Topologies(vertx, records, founding, rates, settings.scale()),
                 new Permits(config.site(), settings.scale(), heapBytes / 8));
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 

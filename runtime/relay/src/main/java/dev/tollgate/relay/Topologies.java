@@ -1,33 +1,35 @@
 package dev.tollgate.relay;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.relay.link.LinkRates;
-import dev.tollgate.transport.Monotonic;
-import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import java.util.function.Function;
 
-/** Follows the topology while anything is read here. It is never waited for, so reads go on while the cluster is silent. */
+/** Follows the topology and the links' reservations while anything is read here. Neither is waited for, so reads go on while the cluster is silent. */
 final class Topologies {
-    private static final long REFRESH_MS = 1500;
+
     private static final double BYTES_PER_KBIT = 125;
 
-    private final Vertx vertx;
-    private final Function<String, Future<TopologyView>> ask;
+    private final Poll topology;
+    private final Poll reservations;
     private final LinkRates rates;
     private final double scale;
     private volatile Estate estate;
     private volatile long version = Long.MIN_VALUE;
-    private long nextAskMs = Long.MIN_VALUE;
 
-    Topologies(
-            Vertx vertx, Function<String, Future<TopologyView>> ask, Estate founding, LinkRates rates, double scale) {
-        this.vertx = vertx;
-        this.ask = ask;
+    Topologies(Vertx vertx, Records records, Estate founding, LinkRates rates, double scale) {
+        topology = new Poll(token ->
+                records.topology(token).compose(view -> vertx.executeBlocking(() -> adopt(view), false)));
+        reservations = new Poll(token -> {
+            double askedS = System.nanoTime() / 1e9;
+            return records.capacity(token).onSuccess(view -> noteReserved(view, askedS));
+        });
         this.rates = rates;
         this.scale = scale;
         estate = founding;
@@ -44,17 +46,22 @@ final class Topologies {
     }
 
     /** A relay has no token of its own, so it uses one that the cluster has just accepted. */
-    synchronized void refresh(String authorization) {
-        if (Monotonic.millis() >= nextAskMs) {
-            nextAskMs = Long.MAX_VALUE;
-            ask.apply(authorization)
-                    .compose(view -> vertx.executeBlocking(() -> adopt(view), false))
-                    .onComplete(done -> rest());
-        }
+    void refresh(String authorization) {
+        topology.askIfDue(authorization);
+        reservations.askIfDue(authorization);
     }
 
-    private synchronized void rest() {
-        nextAskMs = Monotonic.millis() + REFRESH_MS;
+    /** Of a link whose owner nobody has heard, the last figure stands. */
+    private void noteReserved(CapacityView view, double askedS) {
+        for (CapacityView.ResourceView resource : view.resources()) {
+            if (resource.name().contains(">") && resource.figures() != CapacityView.Figures.UNKNOWN) {
+                rates.learn(
+                        resource.name(),
+                        new LinkRates.Reserved(
+                                bytesPerS(resource.reserved(), scale),
+                                askedS - requireNonNullElse(resource.ageS(), 0.0)));
+            }
+        }
     }
 
     /** The feature level is left out, since a cluster's may be newer than its relays. */

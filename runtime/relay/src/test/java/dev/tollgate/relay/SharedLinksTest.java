@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.relay.link.ReceiveWindow;
+import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -95,6 +97,29 @@ class SharedLinksTest {
         long start = System.nanoTime();
         assertThat(rig.get("c", "q" + SMALL).body()).hasSize(MEGABYTE);
         assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(MEGABYTE / 1.25e6 - 0.1);
+    }
+
+    /** The first link is the slow one, and a query that sends directly has reserved half of it. */
+    @Test
+    void spareLeavesAloneWhatAQueryThatReadsNothingHereHasReserved() throws Exception {
+        rig.setGbps(0.016, 10, 10);
+        rig.reservedKbps = 8000;
+        rig.admitOnSpare("q", 1, 1, "abc");
+        long start = System.nanoTime();
+        assertThat(rig.get("c", "q" + SMALL).body()).hasSize(MEGABYTE);
+        assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(MEGABYTE / 1e6);
+    }
+
+    @Test
+    @KnownBug("NEW2040")
+    void spareLeavesAloneAReservationOfWhichTheRelaysHaveNotYetHeard() throws Exception {
+        rig.setKbps(16_000);
+        rig.admitOnSpare("q", 1, 1, "ac");
+        assertThat(rig.get("c", "q" + SMALL).body()).hasSize(MEGABYTE);
+        rig.clusterIsDown = true;
+        rig.reservedKbps = 16_000;
+        assertThat(rig.http.sendAsync(rig.request("c", "q" + SMALL).build(), BodyHandlers.discarding()))
+                .failsWithin(Duration.ofSeconds(30));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
@@ -63,6 +64,9 @@ final class ThreeRelays implements AutoCloseable {
     final HttpClient http;
     final Map<String, Relay> relays = new HashMap<>();
     volatile boolean clusterIsDown;
+
+    /** What the cluster says is reserved on each link, whatever it has admitted. */
+    volatile long reservedKbps;
 
     /** No call about an ID that ends so is answered. */
     volatile String silentSuffix = "@none";
@@ -268,18 +272,28 @@ final class ThreeRelays implements AutoCloseable {
     private void answer(HttpServerRequest request) {
         String[] path = request.path().split("/", -1);
         boolean ofTopology = path[2].equals("topology");
-        if (!ofTopology && path[3].endsWith(silentSuffix)) {
+        boolean ofCapacity = path[2].equals("capacity");
+        if (!ofTopology && !ofCapacity && path[3].endsWith(silentSuffix)) {
             unanswered.incrementAndGet();
             return;
         }
         Object known = ofTopology
                 ? TopologyView.of(config, true, List.of())
-                : (path.length > 4 ? queries : records).get(path[3]);
+                : ofCapacity ? capacity() : (path.length > 4 ? queries : records).get(path[3]);
         int status = clusterIsDown
                 ? 503
                 : !TOKEN.equals(request.getHeader("Authorization")) ? 401 : known == null ? 404 : 200;
         Object body = status == 200 ? known : Map.of("detail", "The cluster says " + status);
         request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
+    }
+
+    private CapacityView capacity() {
+        return new CapacityView(
+                config.resources().stream()
+                        .map(name -> new CapacityView.ResourceView(name, 0, 0, reservedKbps, 0, 0, "a", true))
+                        .toList(),
+                List.of(),
+                List.of());
     }
 
     private static NodeConfig.Security security(Path root) throws Exception {

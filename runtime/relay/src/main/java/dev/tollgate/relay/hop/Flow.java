@@ -17,6 +17,8 @@ final class Flow {
     private static final ReadRoute.Tally NO_TALLY = new ReadRoute.Tally(0, 0);
 
     final boolean hasFloor;
+    final double floorBytesPerS;
+    final double firstSeenS = Passage.nowS();
     final Pacer pacer;
     final Window window;
     final FloorLine floor;
@@ -64,6 +66,7 @@ final class Flow {
         window = new Window(pacer);
         floor = new FloorLine(pacer);
         hasFloor = bytesPerS > 0;
+        floorBytesPerS = bytesPerS;
     }
 
     /** Its reads share one place in the link's order, so more of them take no more spare. */

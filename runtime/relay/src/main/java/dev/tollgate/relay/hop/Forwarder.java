@@ -102,12 +102,13 @@ public final class Forwarder {
         Pump pump = accept(request, route.owner());
         Flow flow = flows.acquire(route);
         pump.over().onComplete(over -> flows.release(route));
+        OutgoingLink link = links == null ? null : links.outgoing(route.link());
+        if (link != null) {
+            link.open(flow);
+            pump.over().onComplete(over -> link.close(flow));
+        }
         Read read = Read.of(request, route, request.path());
-        pump.send(
-                fetch(read, pump.over()).map(content -> counted(content, read, flow)),
-                route,
-                flow,
-                links == null ? null : links.outgoing(route.link()));
+        pump.send(fetch(read, pump.over()).map(content -> counted(content, read, flow)), route, flow, link);
     }
 
     /** Gives the read a slot until it is over, whether its reader is at this site or further on. */

@@ -32,7 +32,7 @@ final class IncomingLink {
 
     /** The request is for a read over these links, of which this is the last. Any thread may call it. */
     void open(List<String> links, RequestOptions request, Future<Void> over) {
-        new LinkReport(name, rates.of(links), null).addTo(request);
+        LinkReport.of(name, rates, links, null).addTo(request);
         loop.runOnContext(now -> {
             links.forEach(link -> readsByLink.merge(link, 1, Integer::sum));
             if (!reporting) {
@@ -47,7 +47,7 @@ final class IncomingLink {
         reporting = !readsByLink.isEmpty();
         if (reporting) {
             long nextMs = Monotonic.millis() + PERIOD_MS;
-            new LinkReport(name, rates.of(readsByLink.keySet()), lastRoundTripS)
+            LinkReport.of(name, rates, readsByLink.keySet(), lastRoundTripS)
                     .send(neighbours, sender)
                     .onComplete(trip -> loop.owner()
                             .setTimer(Math.max(1, nextMs - Monotonic.millis()), timer -> report(trip.result())));

@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.RequestOptions;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,20 @@ import org.jspecify.annotations.Nullable;
  * so rates travel back along the routes.
  *
  * @param rates of this link, and of those before it on the routes that are being read
+ * @param reserved on the same links. Null from a relay of 0.4.0.
  * @param roundTripS that of the report before, whose answer crossed the link among the data
  */
 record LinkReport(
         String link,
         Map<String, LinkRates.Rate> rates,
+        @Nullable Map<String, LinkRates.Reserved> reserved,
         @Nullable Double roundTripS) {
     private static final long TIMEOUT_MS = 5000;
     private static final String HEADER = "Tollgate-Link";
+
+    static LinkReport of(String link, LinkRates rates, Collection<String> links, @Nullable Double roundTripS) {
+        return new LinkReport(link, rates.of(links), rates.reservedOn(links, Passage.nowS()), roundTripS);
+    }
 
     RequestOptions addTo(RequestOptions request) {
         return request.putHeader(HEADER, Base64.getUrlEncoder().encodeToString(Binary.encode(this)));

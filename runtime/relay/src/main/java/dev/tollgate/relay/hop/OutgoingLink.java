@@ -5,6 +5,8 @@ import dev.tollgate.relay.link.Headroom;
 import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.relay.link.SpareScheduler;
 import io.vertx.core.Context;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Runs one link's {@link SpareScheduler} on the clock, for the reads of every event loop. */
 final class OutgoingLink implements Window.Pace {
@@ -21,11 +23,28 @@ final class OutgoingLink implements Window.Pace {
     private long floorBytes;
     private long spareBytes;
 
+    private final Map<Flow, Integer> openReads = new HashMap<>();
+
+    /** What is reserved by queries that read nothing here, and so may be sending directly. Until it is known, all may be. */
+    private double keptBackBytesPerS = Double.POSITIVE_INFINITY;
+
     OutgoingLink(String name, LinkRates rates, double spareUpTo, Context timers) {
         headroom = new Headroom(spareUpTo);
         this.name = name;
         this.rates = rates;
         this.timers = timers;
+    }
+
+    synchronized void open(Flow flow) {
+        if (openReads.merge(flow, 1, Integer::sum) == 1) {
+            countKeptBack();
+        }
+    }
+
+    synchronized void close(Flow flow) {
+        if (openReads.computeIfPresent(flow, (same, reads) -> reads > 1 ? reads - 1 : null) == null) {
+            countKeptBack();
+        }
     }
 
     synchronized SpareScheduler.Claim claim(double rank) {
@@ -61,11 +80,12 @@ final class OutgoingLink implements Window.Pace {
         } else {
             headroom.hear(Passage.nowS());
         }
+        countKeptBack();
         serve();
     }
 
     synchronized SharedLinks.Figures figures() {
-        return new SharedLinks.Figures(name, floorBytes, spareBytes, bytesPerS(), headroom.share(Passage.nowS()));
+        return new SharedLinks.Figures(name, floorBytes, spareBytes, bytesPerS(), share(Passage.nowS()));
     }
 
     /** Until the link's rate is known it is 0, and the link carries only floors. */
@@ -83,9 +103,25 @@ final class OutgoingLink implements Window.Pace {
         }
     }
 
+    /** A flow that began after the cluster was asked may be missing from its figure. */
+    private void countKeptBack() {
+        LinkRates.Reserved all = rates.reserved(name);
+        if (all != null) {
+            double own = openReads.keySet().stream()
+                    .filter(flow -> flow.firstSeenS <= all.asOfS())
+                    .mapToDouble(flow -> flow.floorBytesPerS)
+                    .sum();
+            keptBackBytesPerS = Math.max(0, all.bytesPerS() - own);
+        }
+    }
+
+    private double share(double nowS) {
+        return bytesPerS() > 0 ? headroom.share(nowS, keptBackBytesPerS / bytesPerS()) : 0;
+    }
+
     private void serve() {
         double nowS = Passage.nowS();
-        scheduler.setRate(bytesPerS() * headroom.share(nowS));
+        scheduler.setRate(bytesPerS() * share(nowS));
         double nextS = scheduler.serve(nowS);
         if (nextS < alarmS) {
             alarmS = nextS;

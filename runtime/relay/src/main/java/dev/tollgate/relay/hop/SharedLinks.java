@@ -45,6 +45,9 @@ public final class SharedLinks {
 
     void hear(LinkReport report) {
         report.rates().forEach(rates::learn);
+        if (report.reserved() != null) {
+            report.reserved().forEach((link, reserved) -> rates.learn(link, reserved.shifted(Passage.nowS())));
+        }
         outgoing(report.link()).hear(report);
     }
 

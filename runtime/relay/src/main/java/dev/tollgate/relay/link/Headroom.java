@@ -1,7 +1,7 @@
 package dev.tollgate.relay.link;
 
 /**
- * How much of a link's rate spare bytes may fill. Traffic that bypasses the relays is seen only by the queue that it builds, so
+ * How much of a link's rate spare bytes may fill. Traffic that nobody has reserved is seen only by the queue that it builds, so
  * spare backs off while round trips are longer than on the empty link, as in LEDBAT (RFC 6817).
  */
 public final class Headroom {
@@ -92,6 +92,12 @@ public final class Headroom {
 
     public double share(double nowS) {
         return isSilent(nowS) ? 0 : share;
+    }
+
+    /** Beside traffic that has reserved that share. A mere trickle is none, since one grant at its rate would be paid for long. */
+    public double share(double nowS, double keptBack) {
+        double left = MOST_SHARE - keptBack;
+        return left < LEAST_SHARE ? 0 : Math.min(left, share(nowS));
     }
 
     private boolean isSilent(double nowS) {
