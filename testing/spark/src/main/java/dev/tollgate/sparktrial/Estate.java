@@ -118,8 +118,8 @@ final class Estate {
                         links,
                         "tenants",
                         List.of(Map.of("name", SMALL_TENANT, "max_cores", 2))));
-        // The trials catch transfers halfway, and check each link against its reserved rate, so they run without spare.
-        Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), Map.of("folders", folders, "spare_up_to", 0));
+        // On the emulated WAN, trials catch transfers halfway and check each link's reserved rate, so they have no spare.
+Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), rttMs > 0 ? Map.of("folders", folders, "spare_up_to", 0) : Map.of("folders", folders));
     }
 
     void tollgate(Object... arguments) {

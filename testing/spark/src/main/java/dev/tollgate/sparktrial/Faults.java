@@ -14,6 +14,9 @@ final class Faults {
     private static final String MOVING = "SELECT count(*), sum(hash(*)) FROM"
             + " (SELECT /*+ REPARTITION(2) */ * FROM readings WHERE day <= 2 AND origin = 'sin')";
 
+    /** It keeps half of the rows, so it runs at sin even once its size is learned, and has scratch files at both ends. */
+    private static final String FETCHING = MOVING.replace("day <= 2", "day <= 3 AND checksum % 2 = 0");
+
     /** Its task at sin is held until the fault has struck. */
     private static final String COMPUTING = "SELECT origin, sum(hash(sha2(repeat(string(checksum), 200), 512)))"
             + " FROM readings WHERE day <= 3 GROUP BY origin ORDER BY 1";
@@ -67,7 +70,11 @@ final class Faults {
         estate.tollgate("up");
         expect("fra's relay, beside the driver", MOVING, "the driver's site", () -> estate.kill("relay", "fra"));
         estate.tollgate("up");
-        expect("the driver", MOVING, "The driver has ended", () -> Safety.checkScratchEmptiedBy(trial, analyst::close));
+        expect(
+                "the driver",
+                FETCHING,
+                "The driver has ended",
+                () -> Safety.checkScratchEmptiedBy(trial, analyst::close));
         analyst = trial.placed(SETTINGS);
         overwriteThatHasBegun();
         expect("Tollgate's replicas and agents", COMPUTING, "lost its lease", () -> {
@@ -86,7 +93,7 @@ final class Faults {
         analyst.awaitExecutors();
         long before = carried();
         CompletableFuture<Analyst.Reply> running;
-        if (sql.equals(MOVING)) {
+        if (sql.equals(MOVING) || sql.equals(FETCHING)) {
             running = analyst.send(killed, sql);
             Processes.await("its transfer", () -> carried() > before + 500_000 || running.isDone());
             trial.checks.that(!running.isDone(), "the query ended before the fault");
@@ -151,6 +158,8 @@ final class Faults {
     }
 
     private void crash(String site) throws IOException {
+        // The command that cuts it off can take longer to start than a transfer lasts.
+        var neverResumed = estate.freeze("replica|agent|relay", site);
         estate.tollgate("wan", "cut", site);
         estate.kill("replica|agent|relay", site);
         trial.spark.killWorker(site);
