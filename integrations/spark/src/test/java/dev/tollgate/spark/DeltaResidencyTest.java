@@ -39,6 +39,7 @@ class DeltaResidencyTest {
                 "spark.sql.catalog.spark_catalog", DeltaCatalog.class.getName(),
                 "spark.databricks.delta.snapshotPartitions", "1"));
         restrict(settings, "vault", "far/vault", "sin");
+        restrict(settings, "converted", "own/converted/r=eu", "sin");
         restrict(settings, "eu", "own/people/r=eu", "fra");
         spark = LocalSpark.withRules(lake, settings);
         SparkSession plain = SparkSession.builder().create();
@@ -120,6 +121,14 @@ class DeltaResidencyTest {
         assertThatThrownBy(() -> spark.sql("CONVERT TO DELTA " + table)).hasMessageContaining("into Delta's log");
         assertThat(lake.resolve("own/people/_delta_log")).doesNotExist();
         assertThat(lake.resolve("own/people/r=eu/_delta_log")).doesNotExist();
+    }
+
+    @Test
+    void theLogOfATableWithARestrictedPartitionIsNotReadAsPlainFiles() throws Exception {
+        Path log = Files.createDirectories(lake.resolve("own/converted/_delta_log"));
+        Path commit = Files.writeString(log.resolve("00000000000000000000.json"), "maxValues");
+        assertThatThrownBy(() -> spark.read().text(commit.toString()).collectAsList())
+                .hasMessageContaining("may hold their least and greatest values");
     }
 
     /** As a driver at sin would, in a catalog that both share. */

@@ -3,12 +3,16 @@ package dev.tollgate.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.spark.write.Destinations;
 import io.delta.sql.DeltaSparkSessionExtension;
 import io.delta.tables.DeltaTable;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.delta.catalog.DeltaCatalog;
+import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,6 +70,29 @@ class DeltaTest {
         assertThatThrownBy(() -> DeltaTable.convertToDelta(spark, table)).hasMessageContaining("is kept at [fra, sin]");
         assertThatThrownBy(() -> spark.sql("CONVERT TO DELTA " + table)).hasMessageContaining("is kept at [fra, sin]");
         assertThat(lake.resolve("copied/files/_delta_log")).doesNotExist();
+    }
+
+    @Test
+    void aDynamicOverwriteIsCheckedForItsTargetAndNotForWhatItReads() throws Exception {
+        SparkSession session = plain.newSession();
+        session.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        session.sql("CREATE TABLE source (id BIGINT) USING parquet LOCATION '" + lake + "/copied/files'");
+        Destinations destinations =
+                new Destinations(session, Settings.of(LocalSpark.settings(lake)).folders());
+        destinations.check(overwrite(session, "own"));
+        assertThatThrownBy(() -> destinations.check(overwrite(session, "copied")))
+                .hasMessageContaining("is kept at [fra, sin]");
+    }
+
+    private static SparkPlan overwrite(SparkSession session, String folder) throws Exception {
+        String table = "delta.`" + lake + "/" + folder + "/daily`";
+        session.sql("CREATE TABLE " + table + " (n BIGINT, day BIGINT) USING delta PARTITIONED BY (day)");
+        var command = session.sessionState()
+                .sqlParser()
+                .parsePlan("INSERT OVERWRITE " + table + " SELECT id, id FROM source");
+        return session.sessionState()
+                .executePlan(command, CommandExecutionMode.SKIP())
+                .executedPlan();
     }
 
     /** Only a scan has its rows' residency checked. The plan is made in plain Spark, which can read the log with no admission. */

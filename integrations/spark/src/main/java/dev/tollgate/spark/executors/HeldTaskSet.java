@@ -69,6 +69,7 @@ public final class HeldTaskSet extends TaskSetManager {
     /** Spark has no hook for this but a cluster manager of one's own, so it sets a private field. */
     @SuppressWarnings("unchecked")
     public static void addTo(SparkContext context) {
+        LeaseTimes.addTo(context.env());
         try {
             TaskSchedulerImpl scheduler = (TaskSchedulerImpl) context.taskScheduler();
             synchronized (scheduler) {
@@ -99,10 +100,15 @@ public final class HeldTaskSet extends TaskSetManager {
             return NO_TASK;
         }
         var offer = super.resourceOffer(executor, host, locality, cpus, resources);
-        if (offer._1().isDefined()) {
-            slots.take(taskInfos().apply(offer._1().get().taskId()));
+        if (offer._1().isEmpty()) {
+            return offer;
         }
-        return offer;
+        long task = offer._1().get().taskId();
+        slots.take(
+                taskInfos().apply(task),
+                () -> scheduler.taskIdToTaskSetManager().containsKey(task)
+                        && !scheduler.sc().isStopped());
+        return new Tuple3<>(Option.apply(LeasedTask.wrap(offer._1().get(), slots.id)), offer._2(), offer._3());
     }
 
     @Override

@@ -24,34 +24,52 @@ public final class Slots implements AutoCloseable {
     /** Session settings become a job's properties if they begin with "spark", so this does not. */
     private static final String PROPERTY = "tollgate.slots";
 
-    /** A killed task ends at its next row. One on a host that has gone silent must not keep its lease for minutes. */
+    /** A killed task ends at its next row. One on a host that has gone silent must not hold its statement up for minutes. */
     private static final Duration KILL_PATIENCE = Duration.ofSeconds(10);
 
     private static final long POLL_MS = 20;
     private static final Map<String, Slots> OPEN = new ConcurrentHashMap<>();
 
+    /** Closed ones too, until their last task has ended. */
+    private static final Map<String, Slots> LEASED = new ConcurrentHashMap<>();
+
+    /** A chore has no lease. Its tasks go on for this long after the driver's last word. */
+    private static final Duration CHORE_TIME = Duration.ofMinutes(1);
+
+    /** Spark never marks a task as finished if it cannot read its result, though its scheduler forgets it. */
+    private record Started(TaskInfo task, BooleanSupplier scheduled) {}
+
     final Settings.Site site;
 
-    private final String id;
+    final String id;
     private final int count;
-    private final BooleanSupplier leased;
-    private final List<TaskInfo> running = new ArrayList<>();
+    private final Supplier<Duration> timeLeft;
+    private final List<Started> running = new ArrayList<>();
     private boolean full;
 
-    /** No task starts unless {@code leased} holds. */
-    public Slots(Settings.Site site, int count, BooleanSupplier leased) {
+    /** Tasks run only while {@code timeLeft} is positive. End with {@link #awaitLastTask}. */
+    public Slots(Settings.Site site, int count, Supplier<Duration> timeLeft) {
         this.site = site;
         this.count = count;
-        this.leased = leased;
+        this.timeLeft = timeLeft;
         id = site.name() + " " + UUID.randomUUID();
         OPEN.put(id, this);
+        LEASED.put(id, this);
     }
 
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
     public static <T> T forChore(SparkContext context, Pin pin, Supplier<T> job) {
-        try (Slots slots = new Slots(pin.site(), pin.cores(), () -> true)) {
+        Slots slots = new Slots(pin.site(), pin.cores(), () -> CHORE_TIME);
+        try (slots) {
             return slots.during(context, job);
+        } finally {
+            LEASED.remove(slots.id);
         }
+    }
+
+    static Duration timeLeft(String id) {
+        Slots slots = LEASED.get(id);
+        return slots == null ? Duration.ZERO : slots.timeLeft.get();
     }
 
     /** Whether the job was given any, though they may have been closed since. */
@@ -89,7 +107,7 @@ public final class Slots implements AutoCloseable {
 
     synchronized boolean hasFree() {
         full = inUse() >= count;
-        return !full && leased.getAsBoolean();
+        return !full && isLeased();
     }
 
     /** At the last offer. */
@@ -97,18 +115,21 @@ public final class Slots implements AutoCloseable {
         return full;
     }
 
-    synchronized void take(TaskInfo task) {
-        running.add(task);
+    synchronized void take(TaskInfo task, BooleanSupplier scheduled) {
+        running.add(new Started(task, scheduled));
     }
 
-    /** For after the jobs have been cancelled, and before the lease is released. */
-    public void awaitIdle() {
+    /** For after the jobs have been cancelled. False if it gave up. */
+    public boolean awaitIdle() {
         long untilNanos = System.nanoTime() + KILL_PATIENCE.toNanos();
-        while (inUse() > 0
-                && System.nanoTime() < untilNanos
-                && !Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
-        }
+        parkWhile(() -> inUse() > 0 && System.nanoTime() < untilNanos);
+        return inUse() == 0;
+    }
+
+    /** Before the lease is released. A task that heeds no cancellation keeps its core, for as long as the lease can be kept. */
+    public void awaitLastTask() {
+        parkWhile(() -> hasScheduled() && isLeased());
+        LEASED.remove(id);
     }
 
     /** No more tasks start. */
@@ -117,8 +138,22 @@ public final class Slots implements AutoCloseable {
         OPEN.remove(id);
     }
 
+    private static void parkWhile(BooleanSupplier condition) {
+        while (condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MS));
+        }
+    }
+
+    private boolean isLeased() {
+        return timeLeft.get().compareTo(Duration.ZERO) > 0;
+    }
+
+    private synchronized boolean hasScheduled() {
+        return running.stream().anyMatch(started -> started.scheduled.getAsBoolean());
+    }
+
     private synchronized int inUse() {
-        running.removeIf(TaskInfo::finished);
+        running.removeIf(started -> started.task.finished());
         return running.size();
     }
 }

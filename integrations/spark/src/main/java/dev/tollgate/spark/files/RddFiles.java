@@ -47,6 +47,7 @@ record RddFiles(Settings settings) {
                     + ". Read them with SQL or a DataFrame, and give the schema.");
         }
         settings.folders().checkKeptAtHome(file);
+        settings.folders().checkNoLogOfStricterRows(file);
     }
 
     /** A statement's own scans were checked when it was cut. An RDD that it reads was not. */

@@ -76,6 +76,20 @@ public record Folders(List<Folder> all, String home) {
         }
     }
 
+    /** Refuses to read a Delta log as plain files if its table has a stricter folder, whose least and greatest values it holds. */
+    public void checkNoLogOfStricterRows(Path file) {
+        String path = Folder.normal(file);
+        int log = path.indexOf("/_delta_log/");
+        if (log >= 0) {
+            Residency values =
+                    residencyUnder(new Path(path.substring(0, log + 1))).ofAggregates();
+            if (!values.isKeptBy(of(file))) {
+                throw new PlacementException(values + " " + file
+                        + " may hold their least and greatest values. Read the table through Delta.");
+            }
+        }
+    }
+
     /** Refuses a read that passes no relay, unless the driver's site has a copy. */
     public void checkKeptAtHome(Path file) {
         Folder folder = of(file);

@@ -91,6 +91,9 @@ public final class Scan {
                                 partition.values(),
                                 file,
                                 DeletionVector.of(file, step.relation().fileFormat(), folders)))));
+        if (!AllowList.isDeltas(step.relation().location())) {
+            files.forEach(file -> folders.checkNoLogOfStricterRows(file.status().getPath()));
+        }
         Map<Folder, List<File>> byFolder = new TreeMap<>(Comparator.comparing(Folder::name));
         for (File file : files) {
             byFolder.computeIfAbsent(folders.of(file.status().getPath()), folder -> new ArrayList<>())

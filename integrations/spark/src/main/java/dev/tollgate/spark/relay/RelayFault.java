@@ -3,6 +3,7 @@ package dev.tollgate.spark.relay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.Set;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.TaskContext;
@@ -14,6 +15,7 @@ public final class RelayFault extends IOException {
     private static final long serialVersionUID = 1;
 
     private static final String ANSWERED = "The relay answered ";
+    private static final String BROKEN = "A read broke off. ";
     private static final int OVER_DECLARED = 402;
 
     /** The relay is full, or another node did not answer it. */
@@ -36,7 +38,7 @@ public final class RelayFault extends IOException {
 
     /** A silence has had its time already. */
     static RelayFault broken(String message, @Nullable IOException cause) {
-        return new RelayFault(message, cause, 0, !(cause instanceof SocketTimeoutException));
+        return new RelayFault(BROKEN + message, cause, 0, !(cause instanceof SocketTimeoutException));
     }
 
     /**
@@ -63,6 +65,17 @@ public final class RelayFault extends IOException {
 
     public boolean isMissing() {
         return status == 404;
+    }
+
+    /** Those of the sites whose relay may have failed a read: the one that its neighbour names, or after a silence all. */
+    public static List<String> suspects(Throwable fault, List<String> sites) {
+        String text = ExceptionUtils.getStackTrace(fault);
+        return text.contains(BROKEN)
+                ? sites
+                : sites.stream()
+                        .filter(site ->
+                                text.contains(ANSWERED + 502) && text.contains(" cannot read from " + site + ":"))
+                        .toList();
     }
 
     /** Whether a query failed for reading more than it declared. */

@@ -43,7 +43,7 @@ public final class HomeLease {
         this.application = application;
         this.cores = cores;
         lease = new Lease(reservation);
-        slots = new Slots(application.settings.site(application.settings.home()), cores, lease::isHeld);
+        slots = new Slots(application.settings.site(application.settings.home()), cores, lease::timeLeft);
         Threads.start(this::watch);
     }
 
@@ -133,6 +133,7 @@ public final class HomeLease {
             slots.close();
             application.inBackground(() -> {
                 slots.awaitIdle();
+                slots.awaitLastTask();
                 lease.release(completed, () -> null);
             });
         }

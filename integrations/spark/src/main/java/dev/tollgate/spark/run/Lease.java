@@ -20,8 +20,13 @@ record Lease(Reservation reservation) {
     /** Jobs are cancelled this long before the lease runs out. */
     private static final Duration STOP_MARGIN = Duration.ofSeconds(1);
 
+    /** For its tasks. */
+    Duration timeLeft() {
+        return reservation.remaining().minus(STOP_MARGIN);
+    }
+
     boolean isHeld() {
-        return reservation.remaining().compareTo(STOP_MARGIN) >= 0;
+        return !timeLeft().isNegative();
     }
 
     void check() {

@@ -193,7 +193,7 @@ final class QueryRun {
             wholeFiles = true;
             explained = true;
         }
-        if (!explained) {
+        if (!explained && !lost.addAll(RelayFault.suspects(fault, sitesWithoutSpark(failed)))) {
             throw ExceptionUtils.asRuntimeException(fault); // Callers catch Spark's checked exceptions by type.
         }
         checkHome(fault);
@@ -203,6 +203,13 @@ final class QueryRun {
                 doubted,
                 lost,
                 fault.toString());
+    }
+
+    /** Their relays have no address in the settings, so they cannot be asked whether they are alive. */
+    private List<String> sitesWithoutSpark(Stage failed) {
+        return failed.resources().stream()
+                .filter(name -> !name.contains(">") && !settings.sites().containsKey(name))
+                .toList();
     }
 
     private void checkHome(Throwable fault) {

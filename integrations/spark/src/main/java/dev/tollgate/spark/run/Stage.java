@@ -100,9 +100,17 @@ final class Stage {
         return resourcesOf(placement.parts().stream());
     }
 
-    /** Once its cancelled tasks have ended. */
+    /** Once its cancelled tasks have ended. If they take long, the statement goes on without waiting for that. */
     boolean release(boolean completed) {
-        slots.values().forEach(Slots::awaitIdle);
+        if (slots.values().stream().allMatch(Slots::awaitIdle)) {
+            return releaseAfterLastTask(completed);
+        }
+        application.inBackground(() -> releaseAfterLastTask(completed));
+        return true;
+    }
+
+    private boolean releaseAfterLastTask(boolean completed) {
+        slots.values().forEach(Slots::awaitLastTask);
         return lease.release(completed, this::actual);
     }
 
@@ -117,7 +125,7 @@ final class Stage {
     private void openSlots(String site) {
         long millicores = placement.reserved().millicores().getOrDefault(site, 0L);
         int count = (int) Math.max(1, (millicores + 999) / 1000);
-        slots.computeIfAbsent(site, name -> new Slots(settings.site(site), count, lease::isHeld));
+        slots.computeIfAbsent(site, name -> new Slots(settings.site(site), count, lease::timeLeft));
     }
 
     private double coresOf(Work work) {

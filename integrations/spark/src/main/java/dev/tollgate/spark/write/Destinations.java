@@ -55,6 +55,7 @@ public record Destinations(SparkSession session, Folders folders) {
         checkChanges(changes.of(command));
         changes.moves(command).forEach(this::checkMove);
         changes.analyzed(command).forEach(this::checkStatistics);
+        changes.described(command).forEach(this::checkDescribed);
         changes.converted(command).forEach(this::checkConverted);
         folders.checkVisible(changes.searched(command).map(path -> Plans.qualified(path, conf())), conf());
         if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
@@ -227,6 +228,15 @@ public record Destinations(SparkSession session, Folders folders) {
         if (!values.isAnywhere()) {
             throw new PlacementException(values + " Tollgate cannot follow their least and greatest values into the"
                     + " catalog. Analyze the table without its columns.");
+        }
+    }
+
+    /** Another program may have analyzed the table, or this one before the folder had its rules. */
+    private void checkDescribed(Path table) {
+        Residency values = residencyUnder(table).ofAggregates();
+        if (!values.allows(folders.home())) {
+            throw new PlacementException(
+                    values + " The catalog has their least and greatest values. Describe the column without EXTENDED.");
         }
     }
 

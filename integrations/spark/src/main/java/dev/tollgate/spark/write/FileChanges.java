@@ -14,6 +14,7 @@ import org.apache.spark.sql.catalyst.catalog.CatalogTableType;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.TableSpec;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.connector.catalog.CatalogPlugin;
 import org.apache.spark.sql.connector.catalog.CatalogV2Util;
 import org.apache.spark.sql.connector.catalog.Identifier;
@@ -25,6 +26,7 @@ import org.apache.spark.sql.execution.command.AlterTableDropPartitionCommand;
 import org.apache.spark.sql.execution.command.AlterTableRenameCommand;
 import org.apache.spark.sql.execution.command.AlterTableRenamePartitionCommand;
 import org.apache.spark.sql.execution.command.AnalyzeColumnCommand;
+import org.apache.spark.sql.execution.command.DescribeColumnCommand;
 import org.apache.spark.sql.execution.command.DropDatabaseCommand;
 import org.apache.spark.sql.execution.command.DropTableCommand;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
@@ -109,6 +111,18 @@ record FileChanges(SessionCatalog catalog) {
     Stream<Path> analyzed(SparkPlan command) {
         return command instanceof ExecutedCommandExec run && run.cmd() instanceof AnalyzeColumnCommand analyze
                 ? table(analyze.tableIdent()).flatMap(this::whole)
+                : Stream.empty();
+    }
+
+    /** The folders whose least and greatest values a command shows from the catalog. */
+    Stream<Path> described(SparkPlan command) {
+        return command instanceof ExecutedCommandExec run
+                        && run.cmd() instanceof DescribeColumnCommand describe
+                        && describe.isExtended()
+                ? table(describe.table())
+                        .filter(table ->
+                                table.stats().exists(stats -> stats.colStats().nonEmpty()))
+                        .flatMap(this::whole)
                 : Stream.empty();
     }
 
@@ -254,7 +268,8 @@ record FileChanges(SessionCatalog catalog) {
 
     /** Delta is not on every class path, so its commands are searched for the tables that they name. */
     private Stream<Path> deltaTarget(RunnableCommand command) {
-        List<Path> tables = named(command).toList();
+        List<Path> tables = named(command instanceof V2WriteCommand write ? write.table() : command)
+                .toList();
         if (tables.isEmpty()) {
             throw new PlacementException(
                     "Tollgate cannot tell which table " + command.getClass().getSimpleName() + " changes.");

@@ -173,6 +173,17 @@ class DestinationsTest {
         check("ANALYZE TABLE own.t COMPUTE STATISTICS FOR ALL COLUMNS");
     }
 
+    @Test
+    void aRangeThatIsInTheCatalogAlreadyIsShownOnlyAtItsSites() throws Exception {
+        spark.sql("ANALYZE TABLE own.mixed COMPUTE STATISTICS FOR COLUMNS id");
+        Destinations abroad =
+                new Destinations(spark, new Folders(destinations.folders().all(), "sin"));
+        assertThatThrownBy(() -> abroad.check(plan("DESCRIBE EXTENDED own.mixed id")))
+                .hasMessageContaining("secret may reach only [fra]");
+        abroad.check(plan("DESCRIBE own.mixed id"));
+        check("DESCRIBE EXTENDED own.mixed id");
+    }
+
     /** No folder can have the longer name that this one would get. */
     @Test
     void aTableThatCannotBeSetAsideIsNotDropped() throws Exception {

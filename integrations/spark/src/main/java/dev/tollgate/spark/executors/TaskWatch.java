@@ -1,0 +1,121 @@
+package dev.tollgate.spark.executors;
+
+import dev.tollgate.spark.plan.Scala;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.Task;
+import org.apache.spark.util.RpcUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On an executor, stops the tasks of one lease when it ends. A driver that is frozen or cut off can cancel nothing, so tasks run
+ * only for the time that it last promised.
+ */
+final class TaskWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskWatch.class);
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+    private static final Duration BETWEEN_ASKS = Duration.ofMillis(500);
+
+    /** A task in one long call heeds no kill, and only its process's end stops it. One that merely waits takes no core. */
+    private static final Duration MOST_CPU_AFTER_KILL = Duration.ofSeconds(5);
+
+    private static final int EXIT_STATUS = 75;
+
+    /** Its lock also guards each watch's tasks. */
+    private static final Map<String, TaskWatch> BY_SLOTS = new HashMap<>();
+
+    private final SparkEnv env = SparkEnv.get();
+    private final String slots;
+    private final List<Running> tasks = new ArrayList<>();
+    private volatile long untilNanos;
+
+    private final class Running {
+        private final Task<?> task;
+        private final long thread = Thread.currentThread().getId();
+        private long cpuNanosAtKill = -1;
+
+        Running(Task<?> task) {
+            this.task = task;
+        }
+
+        /** One that was killed before it began never gets a context. */
+        boolean hasEnded() {
+            TaskContext context = task.context();
+            return context == null ? cpuNanosAtKill >= 0 : context.isCompleted();
+        }
+
+        void stop() {
+            long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
+            if (cpuNanosAtKill < 0) {
+                cpuNanosAtKill = Math.max(0, cpuNanos);
+                task.kill(true, "by Tollgate, since its lease has ended");
+            } else if (cpuNanos - cpuNanosAtKill > MOST_CPU_AFTER_KILL.toNanos()
+                    && !env.executorId().equals("driver")) {
+                LOG.error("A task goes on computing after its lease has ended, so this executor exits.");
+                Runtime.getRuntime().halt(EXIT_STATUS);
+            }
+        }
+    }
+
+    private TaskWatch(String slots) {
+        this.slots = slots;
+    }
+
+    /** On the thread that will run the task. */
+    static void add(Task<?> task, String slots, Duration timeLeft) {
+        synchronized (BY_SLOTS) {
+            TaskWatch watch = BY_SLOTS.get(slots);
+            if (watch == null) {
+                watch = new TaskWatch(slots);
+                Threads.start(watch::run);
+                BY_SLOTS.put(slots, watch);
+            }
+            watch.untilNanos = System.nanoTime() + timeLeft.toNanos();
+            watch.tasks.add(watch.new Running(task));
+        }
+    }
+
+    private void run() {
+        CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
+        long askedNanos = System.nanoTime();
+        while (look()) {
+            if (asking.isDone() && System.nanoTime() - askedNanos > BETWEEN_ASKS.toNanos()) {
+                askedNanos = System.nanoTime();
+                asking = CompletableFuture.runAsync(this::ask, Threads::start);
+            }
+            LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+        }
+    }
+
+    /** False once no task is left. */
+    private boolean look() {
+        synchronized (BY_SLOTS) {
+            tasks.removeIf(Running::hasEnded);
+            if (tasks.isEmpty()) {
+                BY_SLOTS.remove(slots);
+                return false;
+            }
+            if (System.nanoTime() - untilNanos >= 0) {
+                tasks.forEach(Running::stop);
+            }
+            return true;
+        }
+    }
+
+    /** The time counts from the question, since the answer may have been long on its way. */
+    private void ask() {
+        long sentNanos = System.nanoTime();
+        Duration left = RpcUtils.makeDriverRef(LeaseTimes.NAME, env.conf(), env.rpcEnv())
+                .askSync(slots, Scala.tag(Duration.class));
+        untilNanos = sentNanos + left.toNanos();
+    }
+}

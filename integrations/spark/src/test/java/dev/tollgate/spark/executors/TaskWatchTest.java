@@ -1,0 +1,99 @@
+package dev.tollgate.spark.executors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.spark.LocalSpark;
+import dev.tollgate.spark.settings.Settings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.apache.spark.api.java.JavaFutureAction;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each has one task, which is in one long call until the test lets it go. */
+@Timeout(120)
+class TaskWatchTest {
+    private static volatile CountDownLatch began;
+    private static volatile CountDownLatch interrupted;
+    private static volatile CountDownLatch mayEnd;
+
+    private SparkSession spark;
+
+    @BeforeEach
+    void start(@TempDir Path warehouse) {
+        began = new CountDownLatch(1);
+        interrupted = new CountDownLatch(1);
+        mayEnd = new CountDownLatch(1);
+        spark = LocalSpark.start(warehouse);
+        HeldTaskSet.addTo(spark.sparkContext());
+    }
+
+    @AfterEach
+    void stop() {
+        mayEnd.countDown();
+        spark.stop();
+    }
+
+    @Test
+    void anExecutorStopsATaskWhoseDriverHasGoneSilent() throws InterruptedException {
+        CompletableFuture<Duration> thawed = new CompletableFuture<>();
+        try (Slots slots = slots(() -> began.getCount() > 0 ? Duration.ofSeconds(2) : thawed.join())) {
+            var unused = startTask(slots);
+            interrupted.await();
+            assertThat(thawed).isNotDone();
+        } finally {
+            thawed.complete(Duration.ZERO);
+        }
+    }
+
+    @Test
+    void aLeaseIsKeptUntilItsCancelledTaskHasEnded() throws InterruptedException {
+        Semaphore looks = new Semaphore(0);
+        Slots slots = slots(() -> {
+            looks.release();
+            return Duration.ofHours(1);
+        });
+        JavaFutureAction<Void> job = startTask(slots);
+        began.await();
+        job.cancel(true);
+        slots.close();
+        CompletableFuture<Void> released = CompletableFuture.runAsync(slots::awaitLastTask, Threads::start);
+        looks.drainPermits();
+        looks.acquire(10);
+        assertThat(released).isNotDone();
+        mayEnd.countDown();
+        released.join();
+        assertThat(Slots.timeLeft(slots.id)).isZero();
+    }
+
+    private static Slots slots(Supplier<Duration> timeLeft) {
+        return new Slots(new Settings.Site("fra", ".*", "unused", "unused"), 1, timeLeft);
+    }
+
+    private JavaFutureAction<Void> startTask(Slots slots) {
+        return slots.during(
+                spark.sparkContext(),
+                () -> JavaSparkContext.fromSparkContext(spark.sparkContext())
+                        .parallelize(List.of(1), 1)
+                        .foreachPartitionAsync(rows -> {
+                            began.countDown();
+                            while (mayEnd.getCount() > 0) {
+                                try {
+                                    mayEnd.await();
+                                } catch (InterruptedException kill) {
+                                    interrupted.countDown();
+                                }
+                            }
+                        }));
+    }
+}
