@@ -1,13 +1,13 @@
-# EN9. A lost relay at a site without Spark fails every statement that is routed across it
+# EN9. A lost relay at a site without Spark failed every statement that crossed it
 
-Status: open
+Status: fixed
 
-The cheap route from sin to fra crosses lon, which has no Spark. With lon's relay killed, each statement fails with "The relay answered 502", though the direct link is idle.
+A tester that was a model found it on real processes. Each failed with a 502, though a direct link was idle.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** After a fault, the driver asked only the relays in Spark's settings whether they were alive.
 
-**Cause.** `QueryRun` asks only the relays of the sites in Spark's settings, and Tollgate does not know of a lost relay. [SP11](bug-SP11-not-placed-again-across-a-hub.md)'s fix let routes cross such a site.
+**Fix.** If nothing else explains a failed read, a site without Spark is lost when its neighbour's 502 names it. After a silence, all such sites on the stage's routes are.
 
-**Right.** The statement takes the direct link. No fix was tried.
+**Cost.** Each statement finds that out for itself, in 6 s or more.
 
-**Expected failure.** `testing/bugs/run --scripts EN9` shows it.
+**Test.** `RelayFaultTest`.
