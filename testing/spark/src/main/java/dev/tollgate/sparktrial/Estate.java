@@ -118,8 +118,11 @@ final class Estate {
                         links,
                         "tenants",
                         List.of(Map.of("name", SMALL_TENANT, "max_cores", 2))));
-        // On the emulated WAN, trials catch transfers halfway and check each link's reserved rate, so they have no spare.
-Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), rttMs > 0 ? Map.of("folders", folders, "spare_up_to", 0) : Map.of("folders", folders));
+        // On the emulated WAN, trials catch transfers halfway and check each link's reserved rate, so they have no
+        // spare.
+        Processes.JSON.writeValue(
+                dir.resolve("expose.json").toFile(),
+                rttMs > 0 ? Map.of("folders", folders, "spare_up_to", 0) : Map.of("folders", folders));
     }
 
     void tollgate(Object... arguments) {
