@@ -28,6 +28,9 @@ final class TaskWatch {
     /** A task in one long call heeds no kill, and only its process's end stops it. One that merely waits takes no core. */
     private static final Duration MOST_CPU_AFTER_KILL = Duration.ofSeconds(5);
 
+    /** A silent driver loses all its leases, so a halt costs no other statement. It comes within the lease's last second. */
+    private static final Duration MOST_CPU_WITHOUT_DRIVER = Duration.ofMillis(600);
+
     private static final int EXIT_STATUS = 75;
 
     /** Its lock also guards each watch's tasks. */
@@ -37,6 +40,7 @@ final class TaskWatch {
     private final String slots;
     private final List<Running> tasks = new ArrayList<>();
     private volatile long untilNanos;
+    private volatile Duration mostCpu = MOST_CPU_WITHOUT_DRIVER;
 
     private final class Running {
         private final Task<?> task;
@@ -58,7 +62,7 @@ final class TaskWatch {
             if (cpuNanosAtKill < 0) {
                 cpuNanosAtKill = Math.max(0, cpuNanos);
                 task.kill(true, "by Tollgate, since its lease has ended");
-            } else if (cpuNanos - cpuNanosAtKill > MOST_CPU_AFTER_KILL.toNanos()
+            } else if (cpuNanos - cpuNanosAtKill > mostCpu.toNanos()
                     && !env.executorId().equals("driver")) {
                 LOG.error("A task goes on computing after its lease has ended, so this executor exits.");
                 Runtime.getRuntime().halt(EXIT_STATUS);
@@ -116,6 +120,7 @@ final class TaskWatch {
         long sentNanos = System.nanoTime();
         Duration left = RpcUtils.makeDriverRef(LeaseTimes.NAME, env.conf(), env.rpcEnv())
                 .askSync(slots, Scala.tag(Duration.class));
+        mostCpu = left.compareTo(Duration.ZERO) > 0 ? MOST_CPU_WITHOUT_DRIVER : MOST_CPU_AFTER_KILL;
         untilNanos = sentNanos + left.toNanos();
     }
 }
