@@ -1,13 +1,13 @@
-# EN6. A dynamic partition overwrite of a Delta table is refused if it reads another site
+# EN6. A dynamic overwrite of a Delta table was refused for a table that it only read
 
-Status: open
+Status: fixed
 
-With `partitionOverwriteMode=dynamic`, a Delta table at fra is overwritten from a table at sin. It is refused for changing the folder at sin, which it only reads. `SHALLOW CLONE` of a Parquet table at sin gets the same.
+A tester that was a model found it on real processes.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** Every table in the command was taken for a target, its query's too.
 
-**Cause.** `FileChanges` takes the command for upkeep, and every table in it for a target, its query's too.
+**Fix.** Of a command that writes a query's rows, only the target counts.
 
-**Right.** It runs. No fix was tried.
+`SHALLOW CLONE` of a Parquet table at another site is still refused. Delta lists that table with a job at the driver's site, which would take a folder that it cannot see for an empty one.
 
-**Expected failure.** `testing/bugs/run --scripts EN6` shows it.
+**Test.** `DeltaTest.aDynamicOverwriteIsCheckedForItsTargetAndNotForWhatItReads`.

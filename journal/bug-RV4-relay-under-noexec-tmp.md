@@ -1,13 +1,11 @@
-# RV4. A relay serves no mutable folder if `/tmp` is `noexec`
+# RV4. A relay served no mutable folder if /tmp was noexec
 
-Status: open
+Status: fixed
 
-A relay runs as docs/deployment.md says, as a user with no home, on a host whose `/tmp` is mounted `noexec`. It starts. Then `/health` and each read of a folder that is not `immutable` give 502, the reads with "failed to map segment from shared object".
+A reviewer that was a model found it by reading. A tester that was a model then got 502 for each read, with a linker's message.
 
-**Found by** a model's reading. A tester that was a model then showed it on real processes.
+**Cause.** JNA unpacks its library into the temporary folder of a user with no home, and was first loaded by a read.
 
-**Cause.** `Writers` first loads JNA at a read or a health check. Without a home, JNA unpacks its library into the temporary folder.
+**Fix.** The systemd unit gives it a cache folder. A relay that needs the library loads it at its start, or exits and names the cure.
 
-**Right.** The relay serves the folder, or refuses to start and names the cure. No fix was tried.
-
-**Expected failure.** `testing/bugs/run --scripts RV4`. That script has not yet been seen to show it in its present form.
+**Test.** `FileStampsTest.aRelayThatCannotLoadItsLibrarySaysSoAtItsStart`. The unit was not run under systemd.

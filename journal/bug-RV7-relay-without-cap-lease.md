@@ -1,13 +1,11 @@
-# RV7. A relay without `CAP_LEASE` is healthy, and refuses reads
+# RV7. A relay without CAP_LEASE was healthy, and refused reads
 
-Status: open
+Status: fixed
 
-A relay is upgraded from 0.3.0, and its systemd unit is not copied again. `/health` gives 200, and each read of another user's file in a mutable folder gives 403.
+A reviewer that was a model found it by reading.
 
-**Found by** a model's reading. A tester that was a model then showed it on real processes.
+**Cause.** `/health` checked only each folder's file system.
 
-**Cause.** `ExposedFolders` checks the file system, but not the capability.
+**Fix.** It also asks about one file of each folder that is not immutable, as a read would.
 
-**Right.** `/health` fails, or the relay does not start. No fix was tried.
-
-**Expected failure.** `testing/bugs/run --scripts RV7`. That script has not yet been seen to show it in its present form.
+**Test.** `FileStampsTest.aRelayThatMayNotAskAboutItsFilesIsNotHealthy`.

@@ -1,13 +1,11 @@
-# TS3. Spark's `faults` trial fails, and so does not test a killed driver
+# TS3. Spark's trial of a killed driver tested nothing
 
-Status: open
+Status: fixed
 
-In `testing/spark/run faults`, the case "killed: the driver" says "no files are in use, so their removal cannot be checked". The other nine pass. CI does not run this trial.
+A tester that was a model ran `testing/spark/run faults`, and got "no files are in use".
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** The extension had learned that the statement makes more than it reads, and ran it at the driver's site. So no other site had scratch files.
 
-**Cause.** The case wants two scratch folders during the transfer. But its statement has run before, so the extension has learnt to scan at fra through the relays, and sin has no scratch folder.
+**Fix.** That case's statement drops half of its rows, and so has files at both sites. The check is the same.
 
-**Right.** The case uses a statement that has not run, and so tests that a killed driver's files are removed. No fix was tried.
-
-**No expected failure.** The trial itself shows it. It was not run again for this entry.
+The case of a lost site now stops the site's processes before it cuts it off. On busy cores the command that cuts took longer to start than the transfer lasted.

@@ -1,13 +1,0 @@
-# EN6. A dynamic overwrite of a Delta table was refused for a table that it only read
-
-Status: fixed
-
-A tester that was a model found it on real processes.
-
-**Cause.** Every table in the command was taken for a target, its query's too.
-
-**Fix.** Of a command that writes a query's rows, only the target counts.
-
-`SHALLOW CLONE` of a Parquet table at another site is still refused. Delta lists that table with a job at the driver's site, which would take a folder that it cannot see for an empty one.
-
-**Test.** `DeltaTest.aDynamicOverwriteIsCheckedForItsTargetAndNotForWhatItReads`.
