@@ -1,13 +1,13 @@
-# KN22. Idle sockets at the mesh or Raft port can use up a node's descriptors
+# Idle sockets at the mesh or Raft port could use up a node's descriptors
 
-Status: open
+Status: fixed
 
-Anyone who can reach a node's `mesh` or `raft` port can open sockets there, and show no certificate, until the node has no file descriptors left.
+Left by the fix of [D7](bug-D7-stalled-clients.md), and listed by a model's review.
 
-**Found by** a model's reading of the journal, the manual and parts of the code.
+**Cause.** Only the ports for clients counted sockets before the handshake.
 
-**Cause.** `Doorway` guards only the ports for clients. It is the rest of [D7](bug-D7-stalled-clients.md).
+**Fix.** `Handshakes` bounds the sockets that have shown no certificate, at every mesh and Raft port. The oldest makes way, so that a peer can still get in.
 
-**Right.** Sockets that have shown no certificate are bounded at every port. No fix was tried.
+**Tests.** `theMeshKeepsOnlySoManySocketsThatHaveShownNoCertificate` and `theRaftPortKeepsOnlySoManySocketsThatHaveShownNoCertificate`, in the two `SecurityTest`s.
 
-**Expected failure.** `testing/bugs/run --scripts KN22`. That script has not yet been seen to show it in its present form. It tries the mesh port alone.
+**Cost.** Past 1,024 handshakes at once, some peers dial again.

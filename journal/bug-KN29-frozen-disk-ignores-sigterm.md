@@ -1,13 +1,11 @@
-# KN29. A replica on a frozen disk does not end at SIGTERM
+# A replica on a frozen disk did not end at SIGTERM
 
-Status: open
+Status: fixed
 
-A replica's file system hangs, and the replica gets SIGTERM. It does not end.
+Noted in [RA1](bug-RA1-acknowledged-and-never-stored.md), and listed by a model's review.
 
-**Found by** a model's reading of the journal, the manual and parts of the code.
+**Cause.** Stopping syncs files, and the shutdown hook waited for that with no limit. So did a node that had failed.
 
-**Cause.** The shutdown hook in `NodeCommand` has no time limit. It is the rest of [RA1](bug-RA1-acknowledged-and-never-stored.md).
+**Fix.** Both wait 20 s, and then halt. The kernel may still hold a thread in an uninterruptible write, as it would after SIGKILL.
 
-**Right.** It exits within a bounded time. No fix was tried.
-
-**Expected failure.** `testing/bugs/run --scripts KN29`. That script has not yet been seen to show it in its present form. Its syncs hang in a preloaded library, and not in the kernel.
+**Test.** `BoundedStopTest`, with a stop that hangs. No real file system was frozen.

@@ -1,13 +1,13 @@
-# ST3. A log file that goes missing at the leader kills the follower that needs it
+# A log file that went missing at the leader was never noticed, and killed the follower that needed it
 
-Status: open
+Status: fixed
 
-A follower is down, and a closed log file that a checkpoint covers is deleted at the running leader. The follower returns, never catches up, and runs out of memory after about 45 s. The leader has `/health` 200 and `replica_damaged` 0.
+Found by a tester that was a model, on real processes.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** The scrub checked only the files that were there. Ratis started one failing appender after another, and their streams filled the follower's heap.
 
-**Cause.** `Scrub` checks only the files that are there, and not that they follow each other. Ratis starts a new appender some six times a second, and each leaves copies of entries in the follower's heap.
+**Fix.** A committed segment that goes while Ratis still lists it is replaced by an empty file, which is repaired as any damage is. Ratis could not purge a file that is not there. A replica whose last segment is gone exits.
 
-**Right.** The leader purges its log up to the checkpoint, and the follower copies that. No fix was tried.
+**Test.** `DamageTest.aFollowerCatchesUpThoughTheLogThatItNeedsHasRottedAtEveryOtherReplica`, with deleted files.
 
-**Expected failure.** `testing/bugs/run --scripts ST3`. That script has not yet been seen to show it in its present form.
+**Cost.** The log's folder is listed ten times a second.

@@ -37,6 +37,11 @@ public interface Outbox {
         return true;
     }
 
+    /** It rises each time that an operator lets the cell go on from disks that may have lost records. */
+    default long overrides() {
+        return 0;
+    }
+
     /** New queries are turned away while the replicas have no room for more leases. */
     default LeaseMemory leaseMemory() {
         return LeaseMemory.UNBOUNDED;

@@ -43,7 +43,10 @@ public enum Capability {
      * The cluster has an ID, and a message that names no recipient is dropped. A cell that such a message once stopped logs
      * that it serves again.
      */
-    ADDRESSED_MESSAGES(FeatureLevel.THREE);
+    ADDRESSED_MESSAGES(FeatureLevel.THREE),
+
+    /** After an override, the topology's versions go on in a new range. */
+    RENUMBERED_VERSIONS(FeatureLevel.FOUR);
 
     private final int level;
 

@@ -18,6 +18,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.RaftTuning;
@@ -316,6 +317,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public LeaseMemory leaseMemory() {
             return heapShare;
+        }
+
+        @Override
+        public long overrides() {
+            return Epochs.overridesBefore(consensus.committed().term());
         }
 
         @Override

@@ -12,11 +12,18 @@ import dev.tollgate.replica.store.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.TableProperties;
 
 /** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
 class DamageTest {
@@ -47,6 +54,38 @@ class DamageTest {
     }
 
     @Test
+    void aTableThatKeepsTheHistoryFromOpeningIsSetAside() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(0, 100);
+            cell.awaitAgreement();
+            cell.stop(0);
+            assertThat(latest(cell, 0).files().stream()
+                            .filter(DamageTest::damageFilter)
+                            .findFirst())
+                    .isPresent();
+
+            cell.start(0);
+
+            cell.awaitAgreement();
+        }
+    }
+
+    /** A table's filter follows its data. False for a file that has none. */
+    private static boolean damageFilter(Path file) {
+        try (Options options = new Options();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            TableProperties table = reader.getTableProperties();
+            if (table.getFilterSize() > 0) {
+                flipBit(file, table.getDataSize() + 10);
+            }
+            return table.getFilterSize() > 0;
+        } catch (RocksDBException noTable) {
+            return false;
+        }
+    }
+
+    @Test
     void aLogThatHasLostItsBeginningIsFilledAgain() throws IOException {
         try (TestCell cell = new TestCell(root, 3, LONG_LOG, 0).startAll()) {
             admitUntilSegments(cell, 0, 3);
@@ -60,17 +99,23 @@ class DamageTest {
         }
     }
 
-    @Test
-    void aFollowerCatchesUpThoughTheLogThatItNeedsHasRottedAtEveryOtherReplica() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerCatchesUpThoughTheLogThatItNeedsHasRottedAtEveryOtherReplica(boolean deleted) throws IOException {
         try (TestCell cell = new TestCell(root, 3, LONG_LOG, 0).startAll()) {
             cell.awaitAgreement();
             cell.stop(2);
             admitUntilSegments(cell, 0, 6);
             cell.awaitAgreement();
-            for (int replica = 0; replica < 2; replica++) {
-                flipBit(cell.segments(replica).get(2).file(), 4000);
-            }
             Segment rotten = cell.segments(0).get(2);
+            for (int replica = 0; replica < 2; replica++) {
+                Path file = cell.segments(replica).get(2).file();
+                if (deleted) {
+                    Files.delete(file);
+                } else {
+                    flipBit(file, 4000);
+                }
+            }
 
             cell.start(2);
 

@@ -3,11 +3,13 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Starts;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -153,6 +155,33 @@ class FiveReplicasTest {
             cell.assertNobodyLeads();
             cell.start(3, 4);
             cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    @Test
+    void theLeadIsNotHandedToAPreferredReplicaThatCannotWin() throws IOException {
+        RaftTuning shortProbation = new RaftTuning(32 << 20, 6, Duration.ofSeconds(1), 16 << 20);
+        try (TestCell cell = new TestCell(root, 5, shortProbation, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.setCut(0, true);
+            TestCell.awaitTrue(() -> cell.get(0).leader() == null);
+            cell.admit("q", 1);
+            int leader = cell.leader();
+            Position before = cell.get(leader).committed();
+
+            cell.proxy(0, leader).setCut(false);
+            cell.proxy(leader, 0).setCut(false);
+            TestCell.awaitCommitted(cell.get(0), before);
+            cell.stop(IntStream.range(1, 5)
+                    .filter(other -> other != leader)
+                    .limit(2)
+                    .toArray());
+            // Several probations.
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(5));
+
+            assertThat(cell.get(cell.leader()).committed().term()).isEqualTo(before.term());
+            cell.setCut(0, false);
+            TestCell.awaitTrue(() -> cell.leader() == 0);
         }
     }
 

@@ -48,6 +48,25 @@ class FoundingTest {
     }
 
     @Test
+    void foldersThatDoNotHoldTheirFoundingRefuseOneThatWouldLoseAnAdmission() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            ClusterConfig right = cell.config(0).founding();
+            cell.admit("q", 1);
+            cell.awaitAgreement();
+            cell.stopAll();
+
+            cell.refound(FoundingTest::withShortLeases);
+            for (int replica : List.of(0, 1, 2)) {
+                Files.delete(cell.folder(replica).resolve("founding.json"));
+                assertThatThrownBy(() -> cell.start(replica)).hasMessageContainingAll("was founded on", "q0");
+            }
+
+            cell.refound(wrong -> right);
+            cell.startAll().assertKeeps(cell.admitted());
+        }
+    }
+
+    @Test
     void aBackupOfAnotherClusterThatWasFoundedAlikeIsRefused() throws IOException {
         try (TestCell twin = new TestCell(root.resolve("twin"), 3, TestCell.PLAIN, 0).startAll();
                 TestCell cell = new TestCell(root.resolve("real"), 3, TestCell.PLAIN, 0).startAll()) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.Backup;
@@ -161,6 +163,46 @@ class LostCellTest {
             cell.get(1).witnessesHeard(Hearing.ENOUGH);
             cell.assertKeeps(cell.admitted());
         }
+    }
+
+    @Test
+    void noVersionOfTheTopologyIsUsedAgainAfterARestore() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.awaitAgreement();
+            DataFolder source = DataFolder.existing(cell.folder(0));
+            for (int copy = 0; copy < 6; copy++) {
+                Backup.take(source, root.resolve("copy" + copy));
+            }
+            long lost = amend(cell);
+            for (int restore = 0; restore < 2; restore++) {
+                cell.witnessed = cell.get(cell.leader()).committed();
+                cell.stopAll();
+                for (int replica = 0; replica < 3; replica++) {
+                    cell.empty(replica);
+                    Files.move(root.resolve("copy" + (3 * restore + replica)), cell.folder(replica));
+                }
+                cell.startAll().awaitObstacle(0, "backups");
+                acceptLoss(cell, 0);
+
+                // Relays take only a higher version, so that comes without any change.
+                long highest = lost;
+                TestCell.awaitTrue(() -> inForce(cell).version() > highest);
+                lost = amend(cell);
+                assertThat(lost).isGreaterThan(highest);
+                assertThat(Amendment.authorOf(lost)).isZero();
+            }
+        }
+    }
+
+    private static ClusterConfig inForce(TestCell cell) {
+        return ((Answer.Synced) cell.ask(new Request.Sync())).charter();
+    }
+
+    private static long amend(TestCell cell) {
+        ClusterConfig base = inForce(cell);
+        return ((Answer.Synced) cell.ask(new Request.Amend(base.topology(), base.version())))
+                .charter()
+                .version();
     }
 
     private Position furthest;

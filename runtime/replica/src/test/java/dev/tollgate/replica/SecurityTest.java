@@ -1,28 +1,42 @@
 package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Decision;
+import dev.tollgate.replica.refill.Protocol;
 import dev.tollgate.transport.Address;
+import dev.tollgate.transport.Handshakes;
 import dev.tollgate.transport.Revocations;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SecurityTest {
+    private static final int BEFORE_A_HANDSHAKE_TIMES_OUT_MS = 7000;
+
     @TempDir
     Path root;
 
@@ -102,6 +116,51 @@ class SecurityTest {
             try (Socket again = dial(context, port)) {
                 assertThat(endOf(again)).isTrue();
             }
+        }
+    }
+
+    @Test
+    void aCertificateOfAnotherHostCanReadNeitherACheckpointNorTheLog() throws Exception {
+        Certificates authority = new Certificates(root.resolve("authority"));
+        try (TestCell cell = securedCell(authority);
+                Tls removed = new Tls(authority.issue(root.resolve("removed"), authority, "127.0.0.9"))) {
+            ManagedChannel channel = NettyChannelBuilder.forTarget(
+                            cell.config(0).listen().raft())
+                    .proxyDetector(address -> null)
+                    .sslContext(GrpcSslContexts.forClient()
+                            .keyManager(removed.keyManager())
+                            .trustManager(removed.trustManager())
+                            .build())
+                    .build();
+            try {
+                for (String name : List.of("Checkpoints/List", "Checkpoints/Read", "Log/Read")) {
+                    String[] parts = name.split("/", -1);
+                    var method = Protocol.call("tollgate." + parts[0], parts[1], Object.class, Object.class);
+
+                    assertThatThrownBy(
+                                    () -> ClientCalls.blockingUnaryCall(channel, method, CallOptions.DEFAULT, Map.of()))
+                            .hasMessageContainingAll("PERMISSION_DENIED", "127.0.0.9");
+                }
+            } finally {
+                channel.shutdownNow();
+            }
+        }
+    }
+
+    @Test
+    void theRaftPortKeepsOnlySoManySocketsThatHaveShownNoCertificate() throws Exception {
+        List<Socket> idle = new ArrayList<>();
+        try (TestCell cell = securedCell(new Certificates(root.resolve("authority")))) {
+            int port = Address.parse(cell.config(cell.leader()).listen().raft()).port();
+            while (idle.size() <= Handshakes.LIMIT) {
+                idle.add(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+
+            idle.get(0).setSoTimeout(BEFORE_A_HANDSHAKE_TIMES_OUT_MS);
+            assertThat(endOf(idle.get(0))).isTrue();
+            cell.admit("q", 1);
+        } finally {
+            IOUtils.cleanup(null, idle.toArray(Socket[]::new));
         }
     }
 

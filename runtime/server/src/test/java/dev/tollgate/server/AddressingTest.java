@@ -13,6 +13,7 @@ import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.Packet;
+import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.Mesh;
 import java.io.IOException;
@@ -93,9 +94,27 @@ class AddressingTest {
 
         send(Recipient.replica("twin", "eu", "eu", GENERATION + 1), seen(1));
         send(Recipient.replica(null, "eu", "eu", GENERATION + 1), seen(2));
-        send(Recipient.replica("prod", "eu", "eu", GENERATION + 1), seen(3));
+        Recipient asRemembered = Recipient.replica("prod", "eu", "eu", GENERATION + 1);
+        new Mesh<>(loops, null, Packet.class, (call, from) -> from.send(new Packet(asRemembered, "agent", seen(4))))
+                .listen(Address.parse(nodes.peer("agent").mesh()));
 
-        assertThat(leader.witnessed.take()).isEqualTo(new Position(1, 3));
+        // A copy of the cluster would send the same, so only what is said at the agent's own address counts.
+        await(() -> {
+            mesh.to(nodes.peer("eu").mesh()).send(new Packet(asRemembered, "agent", seen(3)));
+            return leader.witnessed.size() >= 10;
+        });
+        assertThat(List.copyOf(leader.witnessed)).containsOnly(new Position(1, 4));
+    }
+
+    @Test
+    void aRequestFromARestoredCopyOfTheClusterIsDeclinedAndNotHeldAgainstTheCell() throws Exception {
+        start(PROD);
+        Envelope.Commit afterOverride = new Envelope.Commit(0, 100_001, 9, 5, GENERATION);
+
+        send(EU, new Envelope.Ask(0, 1, new Request.Renew("q@fra"), null, afterOverride, FeatureLevel.LATEST));
+
+        assertThat(answers.take().envelope()).isInstanceOf(Envelope.Declined.class);
+        assertThat(leader.witnessed).isEmpty();
     }
 
     @Test

@@ -3,13 +3,16 @@ package dev.tollgate.server;
 import static dev.tollgate.server.Calls.op;
 import static dev.tollgate.server.Calls.query;
 import static dev.tollgate.server.Nodes.await;
+import static java.nio.file.StandardOpenOption.READ;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Handshakes;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Tokens.Grant;
@@ -28,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -264,6 +268,33 @@ class SecurityTest {
         nodes.declare(new NodeConfig.Peer("fra", NodeConfig.Role.AGENT, "fra", null, "127.0.0.9:1", null, null))
                 .writeConfig("eu");
         await(() -> agent.get(READ).status() == 503);
+    }
+
+    @Test
+    void theMeshKeepsOnlySoManySocketsThatHaveShownNoCertificate() throws Exception {
+        certify("eu", authority, "127.0.0.1", authority);
+        certify("fra", authority, "127.0.0.1", authority);
+        nodes.start(leader, "eu");
+        List<Socket> idle = new ArrayList<>();
+        try {
+            while (idle.size() <= Handshakes.LIMIT) {
+                idle.add(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        Address.parse(nodes.peer("eu").mesh()).port()));
+            }
+
+            // A handshake times out after 10 s.
+            idle.get(0).setSoTimeout(7000);
+            assertThatCode(idle.get(0).getInputStream()::readAllBytes).doesNotThrowAnyException();
+            nodes.start(leader, "fra");
+            Calls agent =
+                    new Calls(trusting(authority), nodes.url("fra"), List.of("Authorization", "Bearer " + everyTenant));
+            await(() -> agent.get(READ).status() == 200);
+        } finally {
+            for (Socket socket : idle) {
+                socket.close();
+            }
+        }
     }
 
     @Test

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.server.routing.Packet;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
 import dev.tollgate.transport.NodeConfig.Peer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +54,36 @@ class StrayMessagesTest {
     void upgradedTwinsGetIdsOfTheirOwnAndKeepThemOverARestart() throws Exception {
         ClusterConfig old = Nodes.TWO_CELLS.foundedAt(FeatureLevel.TWO);
         assertTwinIsIgnored(old, old);
+    }
+
+    @Test
+    void theGossipOfACopyWithTheSameIdIsDropped() throws Exception {
+        ClusterConfig founding = Nodes.TWO_CELLS.withClusterId("prod");
+        try (Nodes prod = twoCells("prod", founding);
+                Nodes copy = new Nodes(Files.createDirectory(folder.resolve("copy")), founding)) {
+            Calls us = new Calls(prod.url("us"));
+            await(() -> us.post("/v1/queries/q@iad/cancel", "").status() == 200);
+            await(() -> us.post("/v1/queries/q@fra/cancel", "").status() == 200);
+
+            // Its gossip reaches prod's other cell, as a copy's does until that cell's answer stops it.
+            try (EventLoops loops = new EventLoops()) {
+                Mesh<Packet> toProd = new Mesh<>(loops, null, Packet.class, (packet, from) -> {});
+                copy.replica("eu", "fra", "eu").replica("us", "iad", "us");
+                new Mesh<>(
+                                loops,
+                                null,
+                                Packet.class,
+                                (packet, from) ->
+                                        toProd.to(prod.peer("us").mesh()).send(packet))
+                        .listen(Address.parse(copy.peer("us").mesh()));
+                copy.start(copy.deciding(), "eu");
+
+                await(() -> dropped(us, "generation") >= MANY || !answers(us, "q@fra"));
+            }
+
+            assertThat(us.get("/v1/queries/q@iad").at("/reason")).isEqualTo("cancelled");
+            assertThat(us.get("/v1/queries/q@fra").at("/reason")).isEqualTo("cancelled");
+        }
     }
 
     private void assertTwinIsIgnored(ClusterConfig founding, ClusterConfig twinsFounding) throws Exception {

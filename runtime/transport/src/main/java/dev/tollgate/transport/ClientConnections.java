@@ -31,11 +31,13 @@ public final class ClientConnections {
 
     /** Half of the file descriptors are left for the disk and for other nodes. */
     public ClientConnections() {
-        this((int) Math.min(
-                Math.min(MOST, Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH),
-                ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                        ? unix.getMaxFileDescriptorCount() / 2
-                        : MOST));
+        this((int) Math.min(Math.min(MOST, Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH), fileDescriptors() / 2));
+    }
+
+    static long fileDescriptors() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
     }
 
     ClientConnections(int limit) {

@@ -51,6 +51,7 @@ public final class Connection<T> {
     private volatile long closedAtMs = NEVER;
     private volatile long lastSentMs = Monotonic.millis();
     private volatile boolean everHeard;
+    private volatile boolean dialled;
 
     private @Nullable NetSocket socket;
     private int framesSent;
@@ -108,6 +109,15 @@ public final class Connection<T> {
     /** Whether the peer has shown that it receives, and nothing since suggests otherwise. */
     public boolean proven() {
         return everHeard && !doubtful();
+    }
+
+    /** Whether this node opened it, so that its other end is at an address that this node chose. */
+    public boolean isDialled() {
+        return dialled;
+    }
+
+    void markDialled() {
+        dialled = true;
     }
 
     /** Called on the loop, once it is open. */

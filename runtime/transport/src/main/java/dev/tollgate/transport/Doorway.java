@@ -11,11 +11,18 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Shows {@link ClientConnections} each socket as it is accepted. Vert.x itself tells of one only after its handshake,
+ * Shows {@link ClientConnections} or {@link Handshakes} each socket as it is accepted.
+ * Vert.x itself tells of one only after its handshake,
  * and by then idle callers may have taken every file descriptor. See {@code ClientConnectionsTest}.
  */
 final class Doorway extends NioTransport {
     private final Map<Integer, ClientConnections> byPort = new ConcurrentHashMap<>();
+    private final Map<Integer, Handshakes<Channel>> handshakesByPort = new ConcurrentHashMap<>();
+
+    /** For a port that asks for certificates. */
+    void guard(int port, Handshakes<Channel> handshakes) {
+        handshakesByPort.put(port, handshakes);
+    }
 
     void guard(int port, ClientConnections connections) {
         byPort.put(port, connections);
@@ -28,8 +35,13 @@ final class Doorway extends NioTransport {
             @Override
             public void channelRead(ChannelHandlerContext server, Object accepted) {
                 Channel channel = (Channel) accepted;
-                ClientConnections guard =
-                        byPort.get(((InetSocketAddress) server.channel().localAddress()).getPort());
+                int port = ((InetSocketAddress) server.channel().localAddress()).getPort();
+                Handshakes<Channel> handshakes = handshakesByPort.get(port);
+                if (handshakes != null) {
+                    handshakes.begun(channel);
+                    var unused = channel.closeFuture().addListener(closed -> handshakes.ended(channel));
+                }
+                ClientConnections guard = byPort.get(port);
                 if (guard == null) {
                     server.fireChannelRead(channel);
                 } else if (guard.admit(channel)) {

@@ -1,5 +1,6 @@
 package dev.tollgate.transport;
 
+import io.netty.channel.Channel;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -69,6 +70,10 @@ public final class EventLoops implements AutoCloseable {
     /** Call it before listening at the address. */
     public void limitClients(Address address, ClientConnections connections) {
         doorway.guard(address.port(), connections);
+    }
+
+    void limitHandshakes(Address address, Handshakes<Channel> handshakes) {
+        doorway.guard(address.port(), handshakes);
     }
 
     /** For a server whose state belongs to one loop. */

@@ -1,5 +1,6 @@
 package dev.tollgate.transport;
 
+import io.netty.channel.Channel;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.ClientAuth;
@@ -51,6 +52,7 @@ public final class Mesh<T> {
     private final Map<Line, Connection<T>> dialled = new ConcurrentHashMap<>();
     private final Map<Line, Long> pausesMs = new ConcurrentHashMap<>();
     private final AtomicReference<Dialler> dialler;
+    private final Handshakes<Channel> handshakes = new Handshakes<>(VertxInternals::closeAtOnce);
 
     /** With {@code tls}, both ends of every connection must show a certificate of a trusted authority. */
     public Mesh(EventLoops loops, @Nullable Tls tls, Class<T> type, Receiver<T> receiver) {
@@ -65,6 +67,7 @@ public final class Mesh<T> {
     }
 
     public void listen(Address address) throws IOException {
+        loops.limitHandshakes(address, handshakes);
         loops.listen(
                 address,
                 () -> loops.vertx()
@@ -125,6 +128,7 @@ public final class Mesh<T> {
 
     private Connection<T> dial(Line line, Context loop) {
         Connection<T> connection = new Connection<>(loop, line.address(), type, receiver);
+        connection.markDialled();
         loop.runOnContext(ignored -> {
             Dialler by = dialler.updateAndGet(last ->
                     tls == null || tls.material().equals(last.material()) ? last : Dialler.of(loops.vertx(), tls));
@@ -150,6 +154,7 @@ public final class Mesh<T> {
     }
 
     private void accept(NetSocket socket) {
+        handshakes.ended(VertxInternals.channelOf(socket));
         VertxInternals.readOnceInATurn(socket);
         Connection<T> connection =
                 new Connection<>(Vertx.currentContext(), String.valueOf(socket.remoteAddress()), type, receiver);

@@ -39,6 +39,7 @@ public final class Tls implements AutoCloseable {
     private final X509ExtendedKeyManager keyManager;
     private final CurrentTrust trustManager;
     private final OpenConnections connections = new OpenConnections(this);
+    private volatile Collection<NodeConfig.Peer> dialledBack = List.of();
 
     public Tls(NodeConfig.Security security) throws IOException {
         Path authority = Path.of(security.authority());
@@ -69,11 +70,17 @@ public final class Tls implements AutoCloseable {
 
     /** The same, for a port that dials each caller back: that checks the host of a certificate with no node's name. */
     public void expectCallersByName(Collection<NodeConfig.Peer> peers) {
+        dialledBack = peers;
         expect(caller -> {
             if (NodeCertificates.bearsANodesName(caller)) {
                 NodeCertificates.checkIsOneOf(caller, peers);
             }
         });
+    }
+
+    /** For a call at such a port that is not dialled back. It throws unless the certificate names a peer's host. */
+    public void checkHostOf(X509Certificate caller) throws CertificateException {
+        NodeCertificates.checkIsOneOf(caller, dialledBack);
     }
 
     private void expect(CurrentTrust.Callers callers) {

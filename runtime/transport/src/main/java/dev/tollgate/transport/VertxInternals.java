@@ -58,6 +58,10 @@ public final class VertxInternals {
         return ((ConnectionBase) connection).channel();
     }
 
+    static Channel channelOf(NetSocket socket) {
+        return contextOf(socket).channel();
+    }
+
     /** See {@code WorkerLossTest}. */
     static SelectableChannel selectableOf(NetSocket socket) {
         return ((AbstractNioChannel) contextOf(socket).channel()).unsafe().ch();

@@ -41,7 +41,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig.Role role = ConfigFile.read(config).role();
         if (role.carriesData()) {
             Runnable stop = role == NodeConfig.Role.WORKER ? Worker.start(config)::close : Relay.start(config)::close;
-            Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
+            BoundedStop.atExit(stop, BoundedStop.LIMIT);
             Thread.currentThread().join();
         }
         Policy chosen = Policies.named(policy);
@@ -49,11 +49,10 @@ final class NodeCommand implements Callable<Integer> {
         if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
             JitWarmup.start(role, chosen);
         }
-        try (Node node = Node.start(
-                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
-            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-            node.stopped().join();
-        }
+        Node node = Node.start(
+                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")));
+        BoundedStop.atExit(node::close, BoundedStop.LIMIT);
+        node.stopped().join();
         return 0;
     }
 }

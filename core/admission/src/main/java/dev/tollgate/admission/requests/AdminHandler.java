@@ -17,6 +17,7 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -61,6 +62,7 @@ public final class AdminHandler {
         parts.at(Parts.Moment.SWEEP, () -> {
             if (!rollbacks.awaited() && !rollbacks.wentBack()) {
                 raiseOldData();
+                renumberAfterOverride();
             }
         });
     }
@@ -158,6 +160,22 @@ public final class AdminHandler {
         }
     }
 
+    private void renumberAfterOverride() {
+        if (hasForgottenVersions() && states.estateAhead().charter().version() == states.version()) {
+            ClusterConfig next = amendment()
+                    .renumber(context.outbox().overrides(), states.ledger().dateMs());
+            context.proposals().add(new Entry.Amend(next), outcome -> {});
+        }
+    }
+
+    /** Whether the next numbers may have been used before a restore. Any other cell would have told of them. */
+    private boolean hasForgottenVersions() {
+        return context.outbox().overrides() > Amendment.overridesBefore(states.version())
+                && states.estate().has(Capability.RENUMBERED_VERSIONS)
+                && !peers.isFenced(states.cell())
+                && peers.fencedCells().size() == states.estate().cellCount() - 1;
+    }
+
     private void fence(String name, Consumer<Answer> reply) {
         int cell = states.estate().cellIndex(name);
         if (cell == Estate.NONE) {
@@ -175,7 +193,9 @@ public final class AdminHandler {
     private boolean mayAmend() {
         List<Integer> earlierCells = IntStream.range(0, states.cell()).boxed().toList();
         LedgerView view = states.ledger();
-        if (peers.isFenced(states.cell()) || !earlierCells.stream().allMatch(view::fenced)) {
+        if (hasForgottenVersions()
+                || peers.isFenced(states.cell())
+                || !earlierCells.stream().allMatch(view::fenced)) {
             return false;
         }
         return Amendment.authorOf(states.version()) == states.cell()

@@ -4,6 +4,7 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.replica.refill.CheckpointService;
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DamagedFileException;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Folders;
 import dev.tollgate.replica.store.Founding;
@@ -30,6 +31,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis and all that works beside it, on one opening of the folder. */
@@ -82,11 +84,14 @@ final class Engine implements Closeable {
         listener = setting.listener;
         Founding checked = new Founding(data, setting.founding.charter());
         setAside = Inspection.of(data, seal);
+        if (!checked.isStored()) {
+            TrialReplay.check(data, setting.founding);
+        }
         log = new LocalLog(seal::noteSynced);
         Checkpoints checkpoints = new Checkpoints(data);
         RaftProperties properties = RatisSettings.of(data, setting.listen, tuning);
         Parameters parameters = new Parameters();
-        machine = new LedgerMachine(data, setting.founding, tuning, checkpoints, log, listener);
+        machine = openSound(data, () -> new LedgerMachine(data, setting.founding, tuning, checkpoints, log, listener));
         participant = new Participant(log, members, data, seal, checked, machine::terms, tuning, listener);
         Function<String, ManagedChannel> dial = name -> RatisSettings.dial(addresses.target(name), tls);
         Refill refill =
@@ -98,9 +103,9 @@ final class Engine implements Closeable {
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper, tls), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (services, types) -> services.channelFactory(RaftListener::newChannel)
-                        .addService(new CheckpointService(data, checkpoints))
-                        .addService(new LogService(log, participant.incarnation))
+                (services, types) -> services.channelFactory(() -> RaftListener.newChannel(tls != null))
+                        .addService(CallerCheck.around(new CheckpointService(data, checkpoints), tls))
+                        .addService(CallerCheck.around(new LogService(log, participant.incarnation), tls))
                         .addTransportFilter(participant.connectionWatch()));
         RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
         server = RaftServer.newBuilder()
@@ -112,6 +117,17 @@ final class Engine implements Closeable {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         log.attach(server.getDivision(group));
+    }
+
+    /** A start reads no whole table, unless damage in one keeps the history from opening, and so the scrub from running. */
+    private LedgerMachine openSound(DataFolder data, CheckedSupplier<LedgerMachine, IOException> open)
+            throws IOException {
+        try {
+            return open.get();
+        } catch (DamagedFileException inATable) {
+            setAside = Inspection.withTables(data, seal);
+            return open.get();
+        }
     }
 
     /** {@code onStranger} is run, on a thread of its own, if its records must be set aside. */

@@ -4,6 +4,9 @@ package dev.tollgate.replica.raft;
 public final class Epochs {
     private static final long PER_TERM = 1_000_000;
 
+    /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
+    private static final long TERMS_PER_BLOCK = 100_000;
+
     private Epochs() {}
 
     /** The next epoch of that term. */
@@ -13,5 +16,13 @@ public final class Epochs {
 
     public static long termOf(long epoch) {
         return epoch / PER_TERM;
+    }
+
+    public static long overridesBefore(long term) {
+        return term / TERMS_PER_BLOCK;
+    }
+
+    static long termAfterOverride(long term) {
+        return (overridesBefore(term) + 1) * TERMS_PER_BLOCK;
     }
 }

@@ -40,7 +40,7 @@ final class LogKeeper {
             close(found);
         } else if (found != null) {
             repair(found);
-        } else if (log.takeUnreadable()) {
+        } else if (scrub.markMissing(log.committedIndex(), index -> log.at(index) != null) || log.takeUnreadable()) {
             damaged = scrub.lastDamagedInLog();
         } else if (System.nanoTime() - nextScrubNanos >= 0) {
             long began = System.nanoTime();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation drawn at each start of the process
  * @param last the end of its log, which is synced that far
- * @param current whether it has caught up, is fit to lead, knows a leader and has applied nearly all that is committed
+ * @param current whether it has caught up, is fit to lead, reaches a majority, knows a leader and has applied nearly all
+ *     that is committed
  */
 record PeerStatus(long incarnation, long term, Position last, boolean current, Details details) {
     /**

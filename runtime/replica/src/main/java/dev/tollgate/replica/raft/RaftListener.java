@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.transport.Handshakes;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
@@ -7,6 +8,7 @@ import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.group.ChannelGroup;
 import org.apache.ratis.thirdparty.io.netty.channel.group.DefaultChannelGroup;
 import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.apache.ratis.thirdparty.io.netty.util.AttributeKey;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.ImmediateEventExecutor;
 
 /**
@@ -14,30 +16,50 @@ import org.apache.ratis.thirdparty.io.netty.util.concurrent.ImmediateEventExecut
  * is still setting up, and Ratis then waits for as long as the caller stays.
  */
 final class RaftListener extends ChannelInboundHandlerAdapter {
+    private static final AttributeKey<Handshakes<Channel>> HANDSHAKES = AttributeKey.valueOf("handshakes");
+
     private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
 
     private RaftListener() {}
 
-    static ServerChannel newChannel() {
+    static ServerChannel newChannel(boolean secure) {
         ServerChannel channel = new NioServerSocketChannel();
+        if (secure) {
+            channel.attr(HANDSHAKES).set(new Handshakes<>(RaftListener::closeSoon));
+        }
         channel.pipeline().addLast(new RaftListener());
         return channel;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object connection) {
-        context.fireChannelRead(connection);
-        accepted.add((Channel) connection);
+        Channel channel = (Channel) connection;
+        Handshakes<Channel> handshakes = context.channel().attr(HANDSHAKES).get();
+        if (handshakes != null) {
+            handshakes.begun(channel);
+            var unused = channel.closeFuture().addListener(closed -> handshakes.ended(channel));
+        }
+        context.fireChannelRead(channel);
+        accepted.add(channel);
+    }
+
+    /** Call it once a connection that this port has accepted has shown its certificate. */
+    static void handshakeSucceeded(Channel connection) {
+        connection.parent().attr(HANDSHAKES).get().ended(connection);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        accepted.forEach(connection -> connection.eventLoop().execute(() -> closeAtOnce(connection)));
+        accepted.forEach(RaftListener::closeSoon);
         context.fireChannelInactive();
     }
 
     /** A plain close would pass through gRPC, which lets the open calls go on. */
     static void closeAtOnce(Channel connection) {
         connection.unsafe().close(connection.voidPromise());
+    }
+
+    private static void closeSoon(Channel connection) {
+        connection.eventLoop().execute(() -> closeAtOnce(connection));
     }
 }

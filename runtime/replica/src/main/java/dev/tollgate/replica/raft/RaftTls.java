@@ -71,6 +71,9 @@ final class RaftTls extends DelegatingSslContext {
     private void listAfterHandshake(Channel channel, SslHandler handler) {
         var unused = handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
+                if (isServer()) {
+                    RaftListener.handshakeSucceeded(channel);
+                }
                 connections.add(handler.engine(), () -> close(channel, handler));
                 var ignored = channel.closeFuture().addListener(closed -> connections.remove(handler.engine()));
             }

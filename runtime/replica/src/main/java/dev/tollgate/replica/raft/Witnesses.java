@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * time, only they can tell. A committed entry is in every later leader's log, so a sound cell is never held up by this.
  */
 final class Witnesses {
-    /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
-    private static final long TERMS_PER_BLOCK = 100_000;
-
     private record Sighting(String node, Position position, long stamp) {}
 
     private final LocalLog log;
@@ -99,7 +96,7 @@ final class Witnesses {
 
     /** The term in which the cell goes on once the operator has accepted a loss. */
     long termAfterLoss(long highestTerm) {
-        return (Math.max(highestTerm, ahead().term()) / TERMS_PER_BLOCK + 1) * TERMS_PER_BLOCK;
+        return Epochs.termAfterOverride(Math.max(highestTerm, ahead().term()));
     }
 
     private synchronized @Nullable Sighting review() {
@@ -121,7 +118,7 @@ final class Witnesses {
     }
 
     static boolean overriddenBetween(long term, long laterTerm) {
-        return term / TERMS_PER_BLOCK < laterTerm / TERMS_PER_BLOCK;
+        return Epochs.overridesBefore(term) < Epochs.overridesBefore(laterTerm);
     }
 
     /** The log still counts for terms from before the replica kept {@link Terms}. */

@@ -56,7 +56,7 @@ public final class DiskHistory implements History, AutoCloseable {
             try {
                 tables = new EventTables(folder);
             } catch (RocksDBException fault) {
-                throw new IOException(fault.getMessage(), fault);
+                throw HistoryCheck.explained(folder, fault);
             }
         }
     }

@@ -42,9 +42,14 @@ public final class Founding {
         }
     }
 
+    /** False in a new folder, and in one of release 0.2.0 or earlier. */
+    public boolean isStored() {
+        return Files.exists(data.foundingFile());
+    }
+
     /** Call it once the other replicas have agreed, and before any entry is applied. */
     public void store() throws IOException {
-        if (!Files.exists(data.foundingFile())) {
+        if (!isStored()) {
             Folders.replace(data.foundingFile(), draft -> Files.write(draft, Json.bytes(configured)));
         }
     }

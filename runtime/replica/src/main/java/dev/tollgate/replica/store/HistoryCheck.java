@@ -84,7 +84,7 @@ final class HistoryCheck {
     }
 
     /** A lack of descriptors, say, tells nothing about the files. */
-    private static IOException explained(Path folder, RocksDBException fault) {
+    static IOException explained(Path folder, RocksDBException fault) {
         boolean damage = fault.getStatus().getCode() != Status.Code.IOError
                 || String.valueOf(fault.getMessage()).contains("No such file");
         return damage ? new DamagedFileException(folder, fault) : new IOException(fault);

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +28,19 @@ public final class Inspection {
 
     /** Returns the folder of what was set aside, or null if all was sound. */
     public static @Nullable Path of(DataFolder data, Seal seal) throws IOException {
+        return inspect(data, seal, Checkpoint::verifyForOpening);
+    }
+
+    /** The same, but it reads the whole history. */
+    public static @Nullable Path withTables(DataFolder data, Seal seal) throws IOException {
+        return inspect(data, seal, Checkpoint::verify);
+    }
+
+    private static @Nullable Path inspect(DataFolder data, Seal seal, CheckedConsumer<Checkpoint, IOException> check)
+            throws IOException {
         EventTables.loadLibrary(data.scratch());
         Inspection inspection = new Inspection(data, seal);
-        Position checkpoint = inspection.soundCheckpoint();
+        Position checkpoint = inspection.soundCheckpoint(check);
         inspection.checkLog(checkpoint.index());
         inspection.checkEnd(checkpoint.index());
         new TermFile(data)
@@ -41,10 +52,10 @@ public final class Inspection {
         return inspection.aside;
     }
 
-    private Position soundCheckpoint() throws IOException {
+    private Position soundCheckpoint(CheckedConsumer<Checkpoint, IOException> check) throws IOException {
         for (Path folder : new Checkpoints(data).foldersNewestFirst()) {
             try {
-                Checkpoint.at(folder).verifyForOpening();
+                check.accept(Checkpoint.at(folder));
                 return Checkpoint.position(folder);
             } catch (DamagedFileException | NoSuchFileException fault) {
                 setAside(List.of(folder), fault.toString());

@@ -2,9 +2,11 @@ package dev.tollgate.replica.store;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ public final class Scrub {
     private final long restBetweenPassesMs;
     private String lastName = "";
     private long lastSegment = -1;
+    private List<Segment> committed = List.of();
 
     public Scrub(DataFolder data, Checkpoints checkpoints, long restBetweenPassesMs) {
         this.data = data;
@@ -81,6 +84,27 @@ public final class Scrub {
         return next != null && isDamaged(next) ? next : null;
     }
 
+    /**
+     * Puts an empty file in the place of each committed segment that has gone since the last call, and returns whether there
+     * was one. It then counts as damaged, and Ratis can purge it.
+     *
+     * @param isLogged whether the log should have that entry. Ratis forgets an entry before it deletes the file.
+     */
+    public boolean markMissing(long committedIndex, LongPredicate isLogged) throws IOException {
+        List<Segment> present = Segment.in(data.log());
+        Set<Segment> lookup = Set.copyOf(present);
+        boolean found = false;
+        for (Segment segment : committed) {
+            if (!lookup.contains(segment) && isLogged.test(segment.first())) {
+                found |= segment.file().toFile().createNewFile();
+            }
+        }
+        committed = present.stream()
+                .filter(segment -> segment.last() <= committedIndex)
+                .toList();
+        return found;
+    }
+
     /** Checks the whole log, and returns its last damaged segment. */
     public @Nullable Segment lastDamagedInLog() throws IOException {
         return Segment.in(data.log()).stream()
@@ -91,10 +115,13 @@ public final class Scrub {
 
     /** Returns the open segment if it lacks an entry up to that one, which must be synced and committed. */
     public @Nullable Segment damagedOpenSegment(long index) throws IOException {
-        return Segment.in(data.log()).stream()
-                .reduce((earlier, later) -> later)
-                .filter(last -> last.isOpen() && fails(last, () -> last.verifyThrough(index)))
-                .orElse(null);
+        List<Segment> segments = Segment.in(data.log());
+        Segment last = segments.isEmpty() ? null : segments.get(segments.size() - 1);
+        // A listing may miss a file that is being renamed.
+        if ((last == null || last.last() < index) && segments.equals(Segment.in(data.log()))) {
+            throw new DamagedFileException(data.log(), "the file with entry " + index + " is missing");
+        }
+        return last != null && last.isOpen() && fails(last, () -> last.verifyThrough(index)) ? last : null;
     }
 
     private static boolean isDamaged(Segment segment) {

@@ -71,12 +71,17 @@ public record Segment(Path file, long first, long last) {
     /** The last entry before any bad record, or {@link Position#NONE}. */
     Position lastSound() throws IOException {
         AtomicReference<Position> end = new AtomicReference<>(Position.NONE);
+        readSound(entry -> end.set(new Position(entry.getTerm(), entry.getIndex())));
+        return requireNonNull(end.get());
+    }
+
+    /** Reads the entries before any bad record. */
+    public void readSound(Consumer<LogEntryProto> reader) throws IOException {
         try {
-            read(entry -> end.set(new Position(entry.getTerm(), entry.getIndex())));
+            read(reader);
         } catch (DamagedFileException badRecord) {
             // Ratis ends the log there.
         }
-        return requireNonNull(end.get());
     }
 
     /** What Ratis will keep of an open segment, and whether anything but padding follows that. */

@@ -1,5 +1,6 @@
 package dev.tollgate.server.routing;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
@@ -51,12 +52,16 @@ final class Addressing {
 
     Packet to(NodeConfig.Peer peer, Envelope envelope) {
         String cell = peer.cell();
-        return new Packet(
-                peer.role() == NodeConfig.Role.REPLICA && cell != null
-                        ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
-                        : Recipient.atSite(cluster(), peer.name(), peer.site()),
-                self.name(),
-                envelope);
+        Recipient recipient = peer.role() == NodeConfig.Role.REPLICA && cell != null
+                ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
+                : Recipient.atSite(cluster(), peer.name(), peer.site());
+        LocalReplica local = replica;
+        Envelope.Commit log = local != null
+                        && envelope instanceof Envelope.Tell tell
+                        && tell.message() instanceof Message.Gossip gossip
+                ? local.lastCommit(gossip.cell())
+                : null;
+        return new Packet(new Packet.Header(recipient, self.name(), log), envelope);
     }
 
     /** A node of release 0.3.0 gives no name to answer to. */
@@ -83,10 +88,14 @@ final class Addressing {
     boolean accepts(Packet packet) {
         Mismatch mismatch = mismatchOf(packet);
         if (mismatch != null) {
-            dropped.merge(mismatch, 1L, Long::sum);
-            warn(packet, mismatch);
+            drop(packet, mismatch);
         }
         return mismatch == null;
+    }
+
+    void drop(Packet packet, Mismatch mismatch) {
+        dropped.merge(mismatch, 1L, Long::sum);
+        warn(packet, mismatch);
     }
 
     long dropped(Mismatch reason) {

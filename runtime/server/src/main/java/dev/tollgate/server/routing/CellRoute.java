@@ -150,6 +150,15 @@ final class CellRoute {
         return furthest == null ? Recipient.UNKNOWN_GENERATION : furthest.generation();
     }
 
+    /** Whether that is of another log than this node has seen. The cell's replicas are then asked for theirs. */
+    boolean doubts(Envelope.@Nullable Commit claimed) {
+        boolean parts = claimed != null && claimed.partsFrom(seen.get());
+        if (parts) {
+            search();
+        }
+        return parts;
+    }
+
     /** Hearsay is taken only when there is nothing better, since a follower is the last to learn of a death. */
     void hinted(Envelope.Leads hint) {
         witness(hint.committed());

@@ -7,6 +7,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Recipient;
+import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.server.usage.UsageRange;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,17 @@ public sealed interface Envelope {
             long index,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long stamp,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long generation) {
+        /** Whether it is of a log that was founded apart from the other's, or that an override has parted from it since. */
+        boolean partsFrom(@Nullable Commit other) {
+            if (other == null) {
+                return false;
+            }
+            boolean bothKnow =
+                    generation != Recipient.UNKNOWN_GENERATION && other.generation != Recipient.UNKNOWN_GENERATION;
+            return (bothKnow && generation != other.generation)
+                    || Epochs.overridesBefore(term) > Epochs.overridesBefore(other.term);
+        }
+
         boolean follows(@Nullable Commit other) {
             return other == null || term > other.term || (term == other.term && index > other.index);
         }

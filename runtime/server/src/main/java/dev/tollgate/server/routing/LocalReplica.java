@@ -72,6 +72,12 @@ public interface LocalReplica extends AutoCloseable {
         return Position.NONE;
     }
 
+    /** The same, as other nodes are told of it. */
+    default Envelope.Commit lastCommit(int cell) {
+        Position entry = committed();
+        return new Envelope.Commit(cell, entry.term(), entry.index(), stampOf(entry.term()), generation());
+    }
+
     /** What tells that term from one of the same number on other disks. Zero if it is not known. */
     default long stampOf(long term) {
         return 0;

@@ -24,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 public record Packet(@Nullable Header header, Envelope envelope) {
     private static final String HEADER = "header";
 
-    /** Any answer is addressed to the node named {@code from}. */
-    public record Header(Recipient to, String from) {}
+    /**
+     * Any answer is addressed to the node named {@code from}.
+     *
+     * @param log with gossip, an entry of the sender's log. Release 0.4.0 sends none, and skips it.
+     */
+    public record Header(Recipient to, String from, Envelope.@Nullable Commit log) {}
 
     public Packet(Recipient to, String from, Envelope envelope) {
-        this(new Header(to, from), envelope);
+        this(new Header(to, from, null), envelope);
     }
 
     static final class Writer extends JsonSerializer<Packet> {

@@ -55,13 +55,17 @@ final class ReplicaHandler {
             }
         } else if (envelope instanceof Envelope.WhoLeads question) {
             witnessed(Objects.requireNonNullElse(question.node(), SOME_NODE), question.seen());
-            if (name.equals(replica.leader())) {
-                serveOnceIfOfNewGeneration(question.seen());
-                back.send(new Envelope.Leads(
-                        cell, name, true, replica.obstacle() == null ? committed() : null, replica.inForce()));
-            }
+            sayIfLeading(question, back);
         } else {
             throw new IllegalArgumentException("A replica cannot take " + envelope.getClass());
+        }
+    }
+
+    void sayIfLeading(Envelope.WhoLeads question, WayBack back) {
+        if (name.equals(replica.leader())) {
+            serveOnceIfOfNewLog(question.seen());
+            back.send(new Envelope.Leads(
+                    cell, name, true, replica.obstacle() == null ? committed() : null, replica.inForce()));
         }
     }
 
@@ -85,19 +89,21 @@ final class ReplicaHandler {
 
     /** A cell on old disks elects a leader and refuses everything. Its entries must not be held against the right disks. */
     private Envelope.@Nullable Commit committed() {
-        Position entry = replica.committed();
-        return hasServed
-                ? new Envelope.Commit(
-                        cell, entry.term(), entry.index(), replica.stampOf(entry.term()), replica.generation())
-                : null;
+        return hasServed ? replica.lastCommit(cell) : null;
     }
 
-    /** Its first commit tells other nodes of a new generation. Until then their requests are dropped, so it asks itself. */
-    private void serveOnceIfOfNewGeneration(Envelope.@Nullable Commit seen) {
-        if (!hasServed
-                && seen != null
-                && seen.generation() != Recipient.UNKNOWN_GENERATION
-                && seen.generation() != replica.generation()) {
+    /** Whether a node that has seen this may belong to a copy of the cluster. */
+    boolean mayBeOfAnotherLog(Envelope.@Nullable Commit seen) {
+        return seen != null
+                && seen.cell() == cell
+                && (seen.partsFrom(replica.lastCommit(cell))
+                        || (replica.generation() == Recipient.UNKNOWN_GENERATION
+                                && seen.generation() != Recipient.UNKNOWN_GENERATION));
+    }
+
+    /** Its first commit tells other nodes of an override. Until then messages may be dropped, so it asks itself. */
+    private void serveOnceIfOfNewLog(Envelope.@Nullable Commit seen) {
+        if (!hasServed && replica.lastCommit(cell).partsFrom(seen)) {
             replica.request(new Request.Sync(), this::noteServed);
         }
     }

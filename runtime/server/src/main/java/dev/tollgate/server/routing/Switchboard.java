@@ -255,14 +255,51 @@ public final class Switchboard implements Agent.Network {
     /** The only way in from the mesh. */
     private void unpack(Packet packet, Connection<Packet> from) {
         if (addressing.accepts(packet)) {
-            noteReport(packet);
-            receive(packet.envelope(), (answer, left) -> from.send(addressing.answer(packet, answer), left));
+            WayBack back = (answer, left) -> from.send(addressing.answer(packet, answer), left);
+            if (from.isDialled() || !turnsAwayAsACopy(packet, back)) {
+                noteReport(packet);
+                receive(packet.envelope(), back);
+            }
             return;
         }
         Packet bounce = addressing.bounce(packet);
         if (bounce != null) {
             from.send(bounce);
         }
+    }
+
+    /**
+     * A cluster that was made from a copy of this one's files has its ID and its names, and differs only in its addresses.
+     * So a caller's word of another log, which could stop a cell, is checked at the addresses in this node's own file.
+     */
+    private boolean turnsAwayAsACopy(Packet packet, WayBack back) {
+        Packet.Header header = packet.header();
+        if (header == null) {
+            return false;
+        }
+        Envelope envelope = packet.envelope();
+        ReplicaHandler replica = desk;
+        if (replica != null
+                && envelope instanceof Envelope.WhoLeads question
+                && replica.mayBeOfAnotherLog(question.seen())) {
+            call(header.from(), requireNonNull(question.seen()).cell());
+            replica.sayIfLeading(question, back);
+            return true;
+        }
+        if (replica != null && envelope instanceof Envelope.Ask ask && replica.mayBeOfAnotherLog(ask.seen())) {
+            call(header.from(), ask.cell());
+            back.send(new Envelope.Declined(
+                    ask.cell(), ask.call(), config.name(), "This node has seen another log of the cell."));
+            return true;
+        }
+        Envelope.Commit claimed = envelope instanceof Envelope.Leads hint ? hint.committed() : header.log();
+        if (claimed != null
+                && claimed.cell() < routes.size()
+                && routes.get(claimed.cell()).doubts(claimed)) {
+            addressing.drop(packet, Recipient.Mismatch.GENERATION);
+            return true;
+        }
+        return false;
     }
 
     private void noteReport(Packet packet) {

@@ -92,7 +92,8 @@ final class Processes {
                 .map(node -> hosted.remove(node.name()))
                 .filter(Objects::nonNull)
                 .forEach(Worker::close);
-        if (!awaitEnd(killed)) {
+        // A child that has ended counts as running until this JVM has reaped it, and a start would then pass over it.
+        if (!awaitEnd(killed) || !Poll.until(GRACE, () -> nodes.stream().noneMatch(this::running))) {
             throw new IOException("some of the processes " + killed + " did not end when killed");
         }
     }

@@ -1,0 +1,17 @@
+# After a restore, version numbers were used again
+
+Status: fixed
+
+Suspected by a model's reading, and shown by a tester that was a model, on real processes. A file that was saved before the restore passed the check for a stale version, and removed a tenant's cap.
+Relays kept the link rates of a lost version (SU2).
+
+**Cause.** Versions went on from the backup's.
+
+**Fix.** Each override already begins a new block of terms. A cell with no standing peer now logs the same topology in a new range of versions, ten billion on, and takes no change until it has. Where other cells stand, they
+remember the versions, and a jump would undo those. If every node's memory is lost too, a second restore of one backup gets the same range, so the logged date picks one of 500,000 places to begin in it.
+
+A jump within the cell's own million lost: it would allow only so many restores, and so many changes between two.
+
+**Test.** `LostCellTest.noVersionOfTheTopologyIsUsedAgainAfterARestore`.
+
+**Cost.** Versions have eleven digits after a restore. It needs feature level 4, so a cell that was overridden under 0.4.0 jumps once as it is upgraded.
