@@ -24,6 +24,7 @@ import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Inspection;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Threads;
@@ -243,6 +244,7 @@ public final class Replica implements AutoCloseable {
         IOException explained = explain("has stopped, and acknowledges nothing more", cause);
         if (!stopped.isDone() && failure.compareAndSet(null, explained)) {
             leaderThread.close();
+            Inspection.noteFault(data, cause);
             LOG.error(explained.getMessage(), cause);
             stopped.completeExceptionally(explained);
             Threads.named("replica-stop").newThread(this::close).start();

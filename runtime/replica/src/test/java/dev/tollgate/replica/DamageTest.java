@@ -1,6 +1,8 @@
 package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Request;
 import dev.tollgate.replica.raft.RaftTuning;
@@ -12,17 +14,21 @@ import dev.tollgate.replica.store.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.TableProperties;
 
 /** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
@@ -67,6 +73,42 @@ class DamageTest {
             cell.start(0);
 
             cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aBadBlockEndsItsReplicaOnlyOnce() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(0, 300);
+            cell.awaitAgreement();
+            cell.stopAll();
+            latest(cell, 0).files().stream()
+                    .filter(DamageTest::beginsWithTheFirstEvent)
+                    .forEach(table -> flipBit(table, 10));
+            cell.start(0);
+            assertThatThrownBy(() -> cell.get(0).events(0, 1)).hasRootCauseInstanceOf(RocksDBException.class);
+            cell.stop(0);
+
+            cell.start(0);
+
+            assertThatCode(() -> cell.get(0).events(0, 1)).doesNotThrowAnyException();
+            cell.start(1, 2);
+            cell.awaitAgreement();
+        }
+    }
+
+    private static boolean beginsWithTheFirstEvent(Path file) {
+        try (Options options = new Options();
+                ReadOptions reading = new ReadOptions();
+                SstFileReader reader = new SstFileReader(options)) {
+            reader.open(file.toString());
+            try (SstFileReaderIterator cursor = reader.newIterator(reading)) {
+                cursor.seekToFirst();
+                return Arrays.equals(
+                        cursor.key(), ByteBuffer.allocate(Long.BYTES).putLong(1).array());
+            }
+        } catch (RocksDBException noTable) {
+            return false;
         }
     }
 

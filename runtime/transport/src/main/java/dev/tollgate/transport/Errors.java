@@ -17,13 +17,16 @@ public final class Errors {
 
     private Errors() {}
 
-    /** Whether it is an Error, or was caused by one. */
+    /**
+     * Whether it is an Error, or was caused by one. A stack that overflowed and was caught is not: it fails only its own
+     * request, and one deeply nested input must not end each node that it is sent to.
+     */
     public static boolean isFatal(@Nullable Throwable fault) {
         Throwable cause = fault;
         for (int depth = 0; cause != null && !(cause instanceof Error) && depth < MOST_CAUSES; depth++) {
             cause = cause.getCause();
         }
-        return cause instanceof Error;
+        return cause instanceof Error && !(cause instanceof StackOverflowError);
     }
 
     public static void reportIfFatal(@Nullable Throwable fault) {

@@ -52,6 +52,7 @@ class FatalErrorsTest {
             new Thread(() -> LockSupport.parkNanos(TimeUnit.MINUTES.toNanos(5))).start();
             LoggerFactory.getLogger("harmless").warn("An exception ends nothing.", new IOException());
             LoggerFactory.getLogger(Doomed.class).info("Nor does a probe.", new NoClassDefFoundError());
+            LoggerFactory.getLogger("harmless").error("Nor does a request.", new StackOverflowError());
             Exception caught = new CompletionException(new OutOfMemoryError("planted"));
             switch (args[0]) {
                 case "main" -> fail();

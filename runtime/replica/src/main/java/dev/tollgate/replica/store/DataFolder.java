@@ -108,6 +108,11 @@ public record DataFolder(Path root, Identity identity) {
         }
     }
 
+    /** Has the next start read every table. */
+    Path badBlockMark() {
+        return root.resolve("bad-block");
+    }
+
     Path backupLockFile() {
         return root.resolve("backup.lock");
     }

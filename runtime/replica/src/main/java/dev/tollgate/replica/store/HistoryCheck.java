@@ -83,11 +83,14 @@ final class HistoryCheck {
         }
     }
 
-    /** A lack of descriptors, say, tells nothing about the files. */
     static IOException explained(Path folder, RocksDBException fault) {
-        boolean damage = fault.getStatus().getCode() != Status.Code.IOError
+        return isDamage(fault) ? new DamagedFileException(folder, fault) : new IOException(fault);
+    }
+
+    /** A lack of descriptors, say, tells nothing about the files. */
+    static boolean isDamage(RocksDBException fault) {
+        return fault.getStatus().getCode() != Status.Code.IOError
                 || String.valueOf(fault.getMessage()).contains("No such file");
-        return damage ? new DamagedFileException(folder, fault) : new IOException(fault);
     }
 
     /** Events are numbered from 1 and written in order, so each table holds a whole run of them. */

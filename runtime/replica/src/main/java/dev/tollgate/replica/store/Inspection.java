@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +29,27 @@ public final class Inspection {
 
     /** Returns the folder of what was set aside, or null if all was sound. */
     public static @Nullable Path of(DataFolder data, Seal seal) throws IOException {
-        return inspect(data, seal, Checkpoint::verifyForOpening);
+        return Files.exists(data.badBlockMark())
+                ? withTables(data, seal)
+                : inspect(data, seal, Checkpoint::verifyForOpening);
+    }
+
+    /** Call it with the fault that ends a replica. A bad block may be read at each start, before the scrub can repair it. */
+    public static void noteFault(DataFolder data, Throwable fault) {
+        if (fault instanceof RocksDBException read && HistoryCheck.isDamage(read)) {
+            try {
+                Files.write(data.badBlockMark(), new byte[0]);
+            } catch (IOException unnoted) {
+                fault.addSuppressed(unnoted);
+            }
+        }
     }
 
     /** The same, but it reads the whole history. */
     public static @Nullable Path withTables(DataFolder data, Seal seal) throws IOException {
-        return inspect(data, seal, Checkpoint::verify);
+        Path aside = inspect(data, seal, Checkpoint::verify);
+        Files.deleteIfExists(data.badBlockMark());
+        return aside;
     }
 
     private static @Nullable Path inspect(DataFolder data, Seal seal, CheckedConsumer<Checkpoint, IOException> check)
