@@ -1,5 +1,6 @@
 package dev.tollgate.admission.requests;
 
+import dev.tollgate.admission.Backlog;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -56,9 +57,9 @@ public final class FairShare {
         }
     }
 
-    /** Whether the tenant holds at least half as much as the mean of those that hold any. */
-    public synchronized boolean isHeavy(String tenant) {
+    /** Whether {@link Backlog} blames the tenant for what is held. */
+    public synchronized boolean isHeavy(String tenant, long modest) {
         Holding holding = byTenant.get(tenant);
-        return holding != null && 2 * holding.amount * byTenant.size() >= total;
+        return holding != null && Backlog.blames(holding.amount, total, byTenant.size(), modest);
     }
 }

@@ -2,6 +2,7 @@ package dev.tollgate.admission.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.Backlog;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayDeque;
@@ -25,7 +26,7 @@ public final class Intake {
     /** What a plan is taken to cost until it has been timed, and at least. */
     private static final long TIME_PER_INPUT = 10;
 
-    /** Past this delay a tenant's new queries are refused at once, since a queue that only grows helps nobody. */
+    /** Past this delay a heavy tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
     private static final class Lane implements Comparable<Lane> {
@@ -36,6 +37,9 @@ public final class Intake {
         final long order;
         /** The planning time that it has had, counted on from that of the lane that was being served when it came. */
         long served;
+
+        /** The estimated planning time of what it holds. */
+        long queued;
 
         Lane(long order, long served) {
             this.order = order;
@@ -57,6 +61,8 @@ public final class Intake {
     private long virtualTime;
     private long lanesMade;
     private int size;
+    private long queued;
+    private int busyLanes;
 
     Intake(Timeline time) {
         this.time = time;
@@ -64,7 +70,7 @@ public final class Intake {
 
     void add(Attempt attempt) {
         queueOf(attempt).add(attempt);
-        size++;
+        count(attempt, 1);
     }
 
     boolean isEmpty() {
@@ -86,7 +92,7 @@ public final class Intake {
         for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
             Lane lane = next.remove();
             Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
-            size--;
+            count(attempt, -1);
             due.add(attempt);
             lane.served += estimate(attempt);
             taken += estimate(attempt);
@@ -110,13 +116,22 @@ public final class Intake {
         for (Attempt attempt : newestFirst) {
             queueOf(attempt).addFirst(attempt);
             requireNonNull(lanes.get(attempt.query.tenant())).served -= estimate(attempt);
-            size++;
+            count(attempt, 1);
         }
+    }
+
+    private void count(Attempt attempt, int change) {
+        Lane lane = requireNonNull(lanes.get(attempt.query.tenant()));
+        busyLanes -= Long.signum(lane.queued);
+        lane.queued += change * estimate(attempt);
+        busyLanes += Long.signum(lane.queued);
+        queued += change * estimate(attempt);
+        size += change;
     }
 
     boolean isOverloaded(String tenant) {
         Lane lane = lanes.get(tenant);
-        return lane != null && delay(lane) > MAX_DELAY;
+        return lane != null && delay(lane) > MAX_DELAY && Backlog.blames(lane.queued, queued, busyLanes, TURN);
     }
 
     Set<String> overloadedTenants() {

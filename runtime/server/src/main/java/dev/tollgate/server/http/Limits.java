@@ -20,6 +20,9 @@ final class Limits {
     /** Of each kind in {@link OpenRequests}, for a tenant that is alone. */
     static final int OPEN_OPS = 50_000;
 
+    /** Without tokens all tenants are one caller, so ordinary queries have room that wide ones cannot fill. */
+    static final int TINY_BODY_BYTES = 4 << 10;
+
     /** Bodies up to this size, which holds thousands of renewals, do not compete with larger ones for memory. */
     static final int SMALL_BODY_BYTES = 256 << 10;
 

@@ -6,9 +6,16 @@ import org.jspecify.annotations.Nullable;
 /** Memory of one kind at this node, which callers share fairly. Any thread may use it. */
 final class Room {
     /** All of a node's. Answers about leases have their own, so that no flood of queries or reads costs a lease. */
-    record Kinds(Room smallBodies, Room largeBodies, Room leaseAnswers, Room shortAnswers, Room longAnswers) {
+    record Kinds(
+            Room tinyBodies,
+            Room smallBodies,
+            Room largeBodies,
+            Room leaseAnswers,
+            Room shortAnswers,
+            Room longAnswers) {
         Kinds() {
             this(
+                    new Room(Limits.OPEN_BODY_BYTES / 2),
                     new Room(Limits.OPEN_BODY_BYTES),
                     new Room(Limits.OPEN_BODY_BYTES),
                     new Room(Limits.UNSENT_BYTES),
@@ -17,7 +24,9 @@ final class Room {
         }
 
         Room forBody(long bytes) {
-            return bytes <= Limits.SMALL_BODY_BYTES ? smallBodies : largeBodies;
+            return bytes <= Limits.TINY_BODY_BYTES
+                    ? tinyBodies
+                    : bytes <= Limits.SMALL_BODY_BYTES ? smallBodies : largeBodies;
         }
 
         Room forAnswer(boolean aboutLease, long bytes) {

@@ -50,7 +50,7 @@ final class Throttle {
         }
         boolean full = (behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
                 || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS);
-        if ((full && shares.isHeavy(tenant)) || !shares.tryTake(tenant, 1)) {
+        if ((full && shares.isHeavy(tenant, ALWAYS_OPEN)) || !shares.tryTake(tenant, 1)) {
             return false;
         }
         open++;

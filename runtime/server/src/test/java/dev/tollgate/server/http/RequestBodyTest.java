@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestBodyTest {
     private final Room.Kinds rooms =
-            new Room.Kinds(new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
+            new Room.Kinds(new Room(8000), new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
 
     @Test
     void oneTenantsStalledBodiesLeaveRoomForAnothers() {
@@ -25,6 +25,14 @@ class RequestBodyTest {
         assertThat(arrived("polite", 500).take()).hasSize(500);
         stalled.forEach(RequestBody::free);
         assertThat(arrived("hog", 7000).take()).hasSize(7000);
+    }
+
+    @Test
+    void wideQueriesLeaveRoomForAnOrdinaryOneOfTheSameCaller() {
+        arrived("no token", 7100);
+
+        assertThatThrownBy(() -> arrived("no token", 5000)).isInstanceOf(HttpRefusal.class);
+        assertThat(arrived("no token", 200).take()).hasSize(200);
     }
 
     private RequestBody arrived(String caller, int bytes) {

@@ -85,4 +85,18 @@ class ThrottleTest {
         assertThat(throttle.enter("flood0", 6)).isFalse();
         assertThat(throttle.enter("flood1", 6)).isFalse();
     }
+
+    @Test
+    void refusesNoLightTenantWhoseQueriesPileUpInAStall() {
+        IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter("flood", 0));
+
+        assertThat(IntStream.range(0, Throttle.ALWAYS_OPEN)).allMatch(op -> throttle.enter("light", 40L * op));
+        assertThat(throttle.enter("flood", 8000)).isFalse();
+    }
+
+    @Test
+    void refusesAFloodUnderManyNames() {
+        assertThat(IntStream.range(0, 2000).filter(op -> throttle.enter("flood" + op % 50, 10L * op)))
+                .hasSize(1001);
+    }
 }

@@ -1,0 +1,66 @@
+package dev.tollgate.admission.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IntakeTest {
+    private final Timeline time = new Timeline(0);
+    private final Intake intake = new Intake(time);
+
+    private void add(String tenant, int count, int inputs) {
+        Query query = Query.of("q", 10, Collections.nCopies(inputs, Input.of(List.of("ams"), 1, 1)))
+                .withTenant(tenant);
+        for (int added = 0; added < count; added++) {
+            intake.add(new Attempt(query, 1, 0, time.stamp(), false));
+        }
+    }
+
+    @Test
+    void aStallShedsNoLightTenant() {
+        add("light", 400, 1);
+        time.moveTo(20 * Timeline.SECOND);
+
+        assertThat(intake.overloadedTenants()).isEmpty();
+    }
+
+    @Test
+    void aFewWideQueriesAreShedBeforeManySmallOnes() {
+        add("light", 400, 1);
+        add("flood", 2, Query.MAX_INPUTS);
+        time.moveTo(Timeline.SECOND);
+
+        for (int more = 0; more < 100; more++) {
+            assertThat(intake.overloadedTenants()).containsExactly("flood");
+            add("flood", 1, Query.MAX_INPUTS);
+        }
+    }
+
+    @Test
+    void aFloodUnderManyNamesIsShed() {
+        for (int name = 0; name < 60; name++) {
+            add("flood" + name, 50, 1);
+        }
+        add("light", 2, 1);
+        time.moveTo(Timeline.SECOND);
+
+        assertThat(intake.overloadedTenants()).hasSize(60).doesNotContain("light");
+    }
+
+    @Test
+    void aTenantIsBlamedOnlyForWhatIsStillQueued() {
+        add("flood", 600, 1);
+        time.moveTo(Timeline.SECOND);
+
+        List<Attempt> turn = intake.takeTurn();
+        assertThat(intake.overloadedTenants()).isEmpty();
+        intake.putBack(turn);
+        assertThat(intake.overloadedTenants()).containsExactly("flood");
+    }
+}
