@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,21 +22,21 @@ final class CheckQuorum {
     private static final long PERIOD_MS = 500;
 
     private final LocalLog log;
-    private boolean wasAlone;
+    private final Solitude solitude = new Solitude();
 
     CheckQuorum(LocalLog log) {
         this.log = log;
     }
 
-    /** It takes two looks, since the first may come right after a pause of this process. Returns the next pause. */
+    /** Returns the next pause. */
     long step() throws IOException {
         RaftServer.Division division = log.division();
-        boolean alone = division.getInfo().isLeader() && !hearsMajority(division);
-        if (alone && wasAlone) {
+        if (division.getInfo().isLeader()
+                && solitude.hasLasted(
+                        division.getInfo().getCurrentTerm(), !hearsMajority(division), Monotonic.millis())) {
             LOG.warn("Giving up the lead: most replicas of the cell have been silent for {} ms.", SILENCE_MS);
             log.transferLeadership(null, SILENCE_MS);
         }
-        wasAlone = alone;
         return PERIOD_MS;
     }
 
@@ -49,5 +50,26 @@ final class CheckQuorum {
             }
         }
         return log.isMajority(heard);
+    }
+
+    /** What a leader's looks at its followers add up to. */
+    static final class Solitude {
+        private long ledTerm = -1;
+        private long ledSinceMs;
+        private boolean wasAlone;
+
+        /**
+         * It takes two looks, since the first may come right after a pause of this process. Silence counts from the term's
+         * start at the earliest: Ratis starts a new leader's followers as silent for an election timeout already.
+         */
+        boolean hasLasted(long term, boolean alone, long nowMs) {
+            if (term != ledTerm) {
+                ledTerm = term;
+                ledSinceMs = nowMs;
+            }
+            boolean twice = alone && wasAlone;
+            wasAlone = alone && nowMs - ledSinceMs >= SILENCE_MS;
+            return twice && wasAlone;
+        }
     }
 }
