@@ -10,8 +10,10 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.ports.Ports;
+import dev.tollgate.testbed.wan.WanControl;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,17 +82,31 @@ final class Setup {
         return plan.equals(before) ? plan : rewire(before, plan);
     }
 
-    /** The emulator is stopped, to start with the new gates, and so is a replica that moves to another site. */
+    /**
+     * A replica that moves to another site is stopped. The emulator runs on, since its absence cuts every site from every
+     * other. Only where gates need ports of their own is it stopped, since new nodes then shift those ports.
+     */
     private Plan rewire(Plan before, Plan plan) throws IOException, InterruptedException {
         List<Member> members = plan.members();
-        new Processes(folder, plan.id())
-                .kill(listed().stream()
-                        .filter(node -> node.role().equals(WAN)
-                                || members.stream()
-                                        .anyMatch(one -> one.name().equals(node.name())
-                                                && !one.site().equals(node.site())))
-                        .toList());
-        return writeFiles(keepingPorts(before, plan));
+        Processes processes = new Processes(folder, plan.id());
+        processes.kill(listed().stream()
+                .filter(node -> (node.role().equals(WAN) && !Wiring.MANY_LOOPBACK_HOSTS)
+                        || members.stream()
+                                .anyMatch(one -> one.name().equals(node.name())
+                                        && !one.site().equals(node.site())))
+                .toList());
+        Plan written = writeFiles(keepingPorts(before, plan));
+        for (Node node : listed()) {
+            if (node.role().equals(WAN) && processes.running(node)) {
+                new WanControl(
+                                HttpClient.newBuilder()
+                                        .version(HttpClient.Version.HTTP_1_1)
+                                        .build(),
+                                node.url())
+                        .rewire();
+            }
+        }
+        return written;
     }
 
     /** New nodes get the next ports if they are free. Another program may have taken those right after the cluster's. */

@@ -2,6 +2,7 @@ package dev.tollgate.testbed.wan;
 
 import dev.tollgate.model.Resource;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,12 @@ public record Cuts(List<List<String>> islands, List<String> links) {
 
     Cuts minus(Cuts ended) {
         return new Cuts(difference(islands, ended.islands), difference(links, ended.links));
+    }
+
+    Cuts within(Set<String> sites, Set<String> knownLinks) {
+        return new Cuts(
+                islands.stream().filter(sites::containsAll).toList(),
+                links.stream().filter(knownLinks::contains).toList());
     }
 
     boolean block(String from, String to) {

@@ -12,11 +12,13 @@ final class Hop {
     final long delayNanos;
     private final LinkLane control;
     private final LinkLane bulk;
+    private final Link link;
     private boolean cut;
 
     Hop(String from, String to, Link link, double bulkScale) {
         this.from = from;
         this.to = to;
+        this.link = link;
         delayNanos = Math.round(link.rttMs() * 1e6 / 2);
         double bytesPerSecond = link.gbps() * 1e9 / 8;
         bulk = new LinkLane(bytesPerSecond * Math.min(1 / bulkScale, 1 - LEAST_CONTROL_SHARE));
@@ -25,6 +27,10 @@ final class Hop {
 
     String name() {
         return Resource.linkName(from, to);
+    }
+
+    boolean carriesLike(Hop other) {
+        return link.gbps() == other.link.gbps() && delayNanos == other.delayNanos;
     }
 
     LinkLane lane(Gate.Kind kind) {

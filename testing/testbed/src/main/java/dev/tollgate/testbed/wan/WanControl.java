@@ -37,6 +37,11 @@ public final class WanControl {
         return call("DELETE", "/cuts", new byte[0], Cuts.class);
     }
 
+    /** Has it read its file again. */
+    public Cuts rewire() throws IOException, InterruptedException {
+        return call("PUT", "/wiring", new byte[0], Cuts.class);
+    }
+
     public Cuts cuts() throws IOException, InterruptedException {
         return call("GET", "/cuts", new byte[0], Cuts.class);
     }

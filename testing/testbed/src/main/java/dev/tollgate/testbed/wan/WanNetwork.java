@@ -28,12 +28,22 @@ final class WanNetwork {
     private Cuts cuts = Cuts.NONE;
 
     WanNetwork(Topology topology, double bulkScale) {
+        takeUp(topology, bulkScale);
+    }
+
+    /** A link that stays as it was keeps its queues and counters. Cuts stay, but for those of what is gone. */
+    void takeUp(Topology topology, double bulkScale) {
+        Map<String, Hop> before = Map.copyOf(hops);
+        hops.clear();
+        detours.clear();
+        leaving.clear();
         topology.sites().forEach(site -> leaving.put(site.name(), new ArrayList<>()));
         for (Link link : topology.links()) {
-            add(new Hop(link.a(), link.b(), link, bulkScale));
-            add(new Hop(link.b(), link.a(), link, bulkScale));
+            add(new Hop(link.a(), link.b(), link, bulkScale), before);
+            add(new Hop(link.b(), link.a(), link, bulkScale), before);
         }
         leaving.keySet().forEach(site -> addDetours(site, bulkScale));
+        setCuts(cuts.within(leaving.keySet(), hops.keySet()));
     }
 
     /** Null while nothing of this kind gets through. */
@@ -64,7 +74,9 @@ final class WanNetwork {
         return hops.values().stream().map(Hop::traffic).toList();
     }
 
-    private void add(Hop hop) {
+    private void add(Hop wanted, Map<String, Hop> before) {
+        Hop old = before.get(wanted.name());
+        Hop hop = old != null && old.carriesLike(wanted) ? old : wanted;
         hops.put(hop.name(), hop);
         leaving.computeIfAbsent(hop.from, site -> new ArrayList<>()).add(hop);
     }

@@ -16,15 +16,18 @@ public final class WanProcess {
 
     private final Emulator emulator;
     private final String address;
+    private final Path configFile;
 
-    private WanProcess(WanConfig config) throws IOException {
+    private WanProcess(Path configFile) throws IOException {
+        this.configFile = configFile;
+        WanConfig config = config();
         emulator = new Emulator(config);
         address = config.control();
     }
 
     /** Serves until the process ends. */
     public static void start(Path configFile) throws IOException {
-        WanProcess process = new WanProcess(Documents.read(configFile, WanConfig.class));
+        WanProcess process = new WanProcess(configFile);
         HttpServer server = HttpServer.create(WanAddresses.parse(process.address), 0);
         server.createContext("/", process::serve);
         server.start();
@@ -33,7 +36,7 @@ public final class WanProcess {
     private void serve(HttpExchange exchange) throws IOException {
         try {
             reply(exchange, 200, answer(exchange));
-        } catch (InvalidInputException fault) {
+        } catch (InvalidInputException | IOException fault) {
             reply(exchange, 400, new WanControl.Problem(String.valueOf(fault.getMessage())));
         }
     }
@@ -55,8 +58,16 @@ public final class WanProcess {
                 Cuts ended = named(exchange);
                 yield emulator.changeCuts(cuts -> cuts.minus(ended));
             }
+            case "PUT /wiring" -> {
+                emulator.rewire(config());
+                yield emulator.cuts();
+            }
             default -> throw new InvalidInputException("", "the emulated WAN does not serve " + request);
         };
+    }
+
+    private WanConfig config() throws IOException {
+        return Documents.read(configFile, WanConfig.class);
     }
 
     private static Cuts named(HttpExchange exchange) throws IOException {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.testbed.wan.Gate.Kind;
 import java.io.IOException;
@@ -11,8 +15,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,5 +142,33 @@ class EmulatorTest {
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("'z'");
         assertThat(wan.emulator.cuts()).isEqualTo(Cuts.NONE);
+    }
+
+    @Test
+    void aNewSiteIsWiredInWhileConnectionsCountersAndCutsGoOn() throws IOException {
+        Socket old = wan.connect(Kind.PINNED);
+        Triangle.pingMs(old);
+        wan.cut(Cuts.ofLinks("a>b", "b>c"));
+        Gate added = new Gate(Ports.freeAddress(), wan.gates().get(0).target(), "d", "c", Kind.ROUTED);
+        Topology extended = new Topology(
+                Stream.of("a", "b", "c", "d")
+                        .map(name -> new Site(name, "r", 1, 1))
+                        .toList(),
+                List.of(new Link("a", "b", 8, 0, 10), new Link("a", "c", 8, 0, 60), new Link("d", "c", 8, 0, 10)));
+
+        wan.emulator.rewire(new WanConfig(
+                "",
+                extended,
+                WanConfig.DEFAULT_BULK_SCALE,
+                Stream.concat(wan.gates().stream(), Stream.of(added)).toList()));
+
+        Triangle.pingMs(old);
+        try (Socket fresh = new Socket()) {
+            fresh.connect(WanAddresses.parse(added.listen()));
+            Triangle.pingMs(fresh);
+        }
+        assertThat(wan.link("a>c").controlBytes()).isEqualTo(2);
+        assertThat(wan.link("d>c").controlBytes()).isEqualTo(1);
+        assertThat(wan.emulator.cuts()).isEqualTo(Cuts.ofLinks("a>b"));
     }
 }

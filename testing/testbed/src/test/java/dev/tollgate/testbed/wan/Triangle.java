@@ -26,11 +26,14 @@ final class Triangle implements AutoCloseable {
     private final int basePort = Ports.freeRange(Gate.Kind.values().length);
 
     Triangle() throws IOException {
-        List<Gate> gates = Stream.of(Gate.Kind.values())
+        emulator = new Emulator(new WanConfig("", TOPOLOGY, WanConfig.DEFAULT_BULK_SCALE, gates()));
+        var unused = inThread(this::acceptOne);
+    }
+
+    List<Gate> gates() {
+        return Stream.of(Gate.Kind.values())
                 .map(kind -> new Gate(address(kind), "127.0.0.1:" + server.getLocalPort(), "a", "c", kind))
                 .toList();
-        emulator = new Emulator(new WanConfig("", TOPOLOGY, WanConfig.DEFAULT_BULK_SCALE, gates));
-        var unused = inThread(this::acceptOne);
     }
 
     Socket connect(Gate.Kind kind) throws IOException {
