@@ -46,6 +46,9 @@ final class CrashPoints {
             new Plant("lost its seal", new CrashPoint(RESTART, Crash.POWER_LOSS, LOG_SYNC, 3), ignoring("seal-")),
             new Plant("forgot", new CrashPoint(RESTART, Crash.POWER_LOSS, LOG_SYNC, 3), ignoring("starts")));
 
+    /** A cell under load keeps about two cores busy, and one that is starved elects no leader in time. */
+    private static final int JOBS = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+
     private static final int ATTEMPTS_TO_REACH = 2;
     private static final int OTHER_SCENES_IN_A_SAMPLE = 2;
     private static final String SEAL_AND_ROSTER = "^(RESTART|LATE_VOLUME.*BLACKOUT).*(seal|starts|log_).* #1$";
@@ -54,9 +57,13 @@ final class CrashPoints {
     private static final CrashPoint ALWAYS_SAMPLED = new CrashPoint(
             new Scene(Procedure.REFILL, Victim.FOUNDER, Start.OLD), Crash.KILL, "sync /raft/GROUP/sm", 1);
 
+    /** Here a restored folder's seal is written, and its mark is not yet removed. */
+    private static final CrashPoint HALF_SEALED = new CrashPoint(
+            new Scene(Procedure.RESTORE, Victim.FOUNDER, Start.CURRENT), Crash.KILL, "delete /backup", 1);
+
     private final Path root = Path.of(System.getenv("STEPS_ROOT"));
     private final DurableSteps steps = new DurableSteps(root);
-    private final ExecutorService threads = Executors.newFixedThreadPool(Integer.getInteger("crash.jobs", 8));
+    private final ExecutorService threads = Executors.newFixedThreadPool(Integer.getInteger("crash.jobs", JOBS));
     private final Random random = new Random(Long.getLong("crash.seed", 1));
     private final AtomicInteger trials = new AtomicInteger();
     private final Map<Outcome, Integer> counts = new ConcurrentSkipListMap<>();
@@ -94,7 +101,7 @@ final class CrashPoints {
         Collections.shuffle(others, random);
         List<Scene> scenes = new ArrayList<>(others.subList(0, OTHER_SCENES_IN_A_SAMPLE));
         scenes.addAll(List.of(RESTART, LATE_VOLUME));
-        List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED));
+        List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED, HALF_SEALED));
         // With no fault planted, these show that the writes before them were durable.
         PLANTS.stream().map(Plant::point).distinct().forEach(points::add);
         for (List<CrashPoint> found : find(scenes)) {
@@ -155,7 +162,7 @@ final class CrashPoints {
     }
 
     private synchronized Outcome fail(Object what, Trial trial, Throwable fault) {
-        report(what, Outcome.FAILED);
+        report(what + ": " + fault.toString().replaceAll("\\s+", " "), Outcome.FAILED);
         trial.standings().forEach(line -> System.out.println("  " + line));
         fault.printStackTrace(System.out);
         return Outcome.FAILED;
@@ -174,6 +181,7 @@ final class CrashPoints {
     private boolean catches(Plant plant) throws IOException, InterruptedException {
         try (Trial trial = trial(plant.point.scene())) {
             plant.fault.accept(trial);
+            trial.awaitsItsStep = true;
             try {
                 trial.crashAt(plant.point);
             } catch (AssertionError caught) {

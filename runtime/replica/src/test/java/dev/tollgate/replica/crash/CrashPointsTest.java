@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -48,10 +49,15 @@ class CrashPointsTest {
     private static void run(ProcessBuilder command) throws IOException, InterruptedException {
         Process process = command.redirectErrorStream(true).start();
         try {
-            process.inputReader().lines().forEach(System.out::println);
-            assertThat(process.waitFor())
-                    .as("the status of the command whose output is above")
-                    .isZero();
+            List<String> causes = new ArrayList<>();
+            process.inputReader().lines().forEach(line -> {
+                System.out.println(line);
+                if (line.matches("(FAILED|MISSED|\\S+(Error|Exception))\\b.*")) {
+                    causes.add(line);
+                }
+            });
+            causes.sort(Comparator.comparing(line -> !line.matches("(FAILED|MISSED).*")));
+            assertThat(process.waitFor()).as("the status after %s", causes).isZero();
         } finally {
             process.destroyForcibly();
         }

@@ -21,6 +21,9 @@ import java.util.TreeSet;
  */
 final class FolderWatch {
     private final Set<Path> sealed = new HashSet<>();
+    /** A restored folder's seal holds only once the mark of its backup is durably gone. */
+    private final Set<Path> awaitingMark = new HashSet<>();
+
     private final Set<Path> seenUnsealed = new HashSet<>();
     private final Set<Path> excused = new HashSet<>();
     private final Map<Path, Map<String, Start>> joined = new HashMap<>();
@@ -42,19 +45,34 @@ final class FolderWatch {
         if (step.isSync() && step.path().endsWith("seal")) {
             lookAtSeal(step.path().getParent());
         } else if (step.isSync()) {
+            lookAtMark(step.path());
             lookAtRoster(step.path());
         }
     }
 
     private void lookAtSeal(Path folder) throws IOException {
         if (SealGraft.saysSealed(folder)) {
-            sealed.add(folder);
+            (awaitingMark.contains(folder) || (isMarked(folder) && !sealed.contains(folder)) ? awaitingMark : sealed)
+                    .add(folder);
             return;
         }
+        awaitingMark.remove(folder);
         seenUnsealed.add(folder);
         if (sealed.contains(folder) && !excused.contains(folder)) {
             faults.add(folder.getFileName() + " lost its seal");
         }
+    }
+
+    /** The folder is being synced, so a mark that is gone stays gone. */
+    private void lookAtMark(Path folder) {
+        if (awaitingMark.contains(folder) && !isMarked(folder)) {
+            awaitingMark.remove(folder);
+            sealed.add(folder);
+        }
+    }
+
+    private static boolean isMarked(Path folder) {
+        return Files.exists(folder.resolve("backup"));
     }
 
     private void lookAtRoster(Path folder) throws IOException {

@@ -64,6 +64,9 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
     /** A planted fault: the replicas go on answering after their disks have stopped. */
     boolean outlivesItsDisks;
 
+    /** Whether the load goes on until the crash point comes, and not only for a while after the procedure. */
+    boolean awaitsItsStep;
+
     Trial(Scene scene, DurableSteps steps, Path root) throws IOException {
         this.scene = scene;
         this.steps = steps;
@@ -140,7 +143,7 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
         }
         staged.act().begin();
         Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
-        for (int number = 0, left = PAUSES_AFTER_THE_END; left > 0 && wreck == null; number++) {
+        for (int number = 0, left = PAUSES_AFTER_THE_END; (left > 0 || awaitsItsStep) && wreck == null; number++) {
             if (keepsUp()) {
                 submit("load" + number);
             }
@@ -149,6 +152,9 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
                 left--;
             } else if (Instant.now().isAfter(deadline)) {
                 throw new AssertionError("The procedure does not end.");
+            }
+            if (awaitsItsStep && Instant.now().isAfter(deadline)) {
+                throw new AssertionError("The crash point does not come.");
             }
         }
         synchronized (this) {
