@@ -257,6 +257,9 @@ test("the tenants' limits agree with topology show", async () => {
   for (const tenant of ["default", "one", "other"])
     assert.equal(await submit(`${tenant}@b`, { ...small("b"), tenant }), "admit");
   const moved = { ...small("b"), tenant: "etl", inputs: [{ sites: ["a"], gb: 30, cores: 3 }] };
+  // The day's budget must not renew between this bill and its listing.
+  const dayAfter = (ms) => new Date(Date.now() + ms).getUTCDate();
+  while (dayAfter(-5000) !== dayAfter(30_000)) await new Promise((resolve) => setTimeout(resolve, 100));
   assert.equal(await submit("etl@b", moved), "admit");
 
   const listing = cluster.tollgate("topology", "show", ...access("operator"));

@@ -60,7 +60,9 @@ class StoredClustersIT {
         "00a83f6, checkpoints",
         "00a83f6, logs",
         "c850545e, checkpoints",
-        "c850545e, logs"
+        "c850545e, logs",
+        "529ccf88, checkpoints",
+        "529ccf88, logs"
     })
     void opensWhole(String release, String source) throws Exception {
         new Launch(
@@ -182,30 +184,29 @@ class StoredClustersIT {
         return renewed.at("/lease/remaining_s").asDouble();
     }
 
-    /** Every cell takes all that it can, on top of the stored leases. */
+    /** All that the stored leases leave can be had, and no cell can have more. */
     private void nothingIsOverbooked(List<String> sites) {
-        List<JsonNode> added = new ArrayList<>(fill("etl", "eu2"));
-        assertThat(cores(Stream.concat(held.stream(), added.stream())
-                        .filter(query -> query.get("tenant").asText().equals("etl"))))
-                .as("the quota")
-                .isBetween(QUOTA_CORES - SMALL_CORES + 1, QUOTA_CORES);
+        int ofQuota =
+                cores(held.stream().filter(query -> query.get("tenant").asText().equals("etl")));
+        List<JsonNode> added = new ArrayList<>(fill("etl", "eu2", QUOTA_CORES - ofQuota));
         for (String site : sites) {
-            added.addAll(fill(FAVOURED, site));
-            assertThat(cores(Stream.concat(held.stream(), added.stream())
-                            .filter(query ->
-                                    query.at("/compute_sites/0").asText().equals(site))))
-                    .as(site)
-                    .isBetween(SITE_CORES - SMALL_CORES + 1, SITE_CORES);
+            int used = cores(Stream.concat(held.stream(), added.stream())
+                    .filter(query -> query.at("/compute_sites/0").asText().equals(site)));
+            added.addAll(fill(FAVOURED, site, SITE_CORES - used));
         }
         added.forEach(this::complete);
     }
 
-    private List<JsonNode> fill(String tenant, String site) {
-        List<JsonNode> admitted = new ArrayList<>();
+    /** Those that fit may wait, since a loan that comes late rightly gets a query refused. */
+    private List<JsonNode> fill(String tenant, String site, int freeCores) {
+        assertThat(freeCores).as("free for %s at %s", tenant, site).isNotNegative();
+        List<JsonNode> admitted = Stream.generate(() -> query(HOMES.get(0), tenant, site, SMALL_CORES, 30))
+                .limit(freeCores / SMALL_CORES)
+                .toList();
+        admitted.forEach(query -> assertThat(admits(query)).as("%s fits", query).isTrue());
         for (String home : HOMES) {
-            Stream.generate(() -> query(home, tenant, site, SMALL_CORES, 0))
-                    .takeWhile(this::admits)
-                    .forEach(admitted::add);
+            JsonNode more = query(home, tenant, site, SMALL_CORES, 0);
+            assertThat(admits(more)).as("%s overbooks", more).isFalse();
         }
         return admitted;
     }

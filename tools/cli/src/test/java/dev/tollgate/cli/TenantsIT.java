@@ -23,6 +23,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,9 @@ class TenantsIT {
     private static final Topology LIMITED =
             TwoRegions.withTenants(TwoRegions.TOPOLOGY, ETL, MOVER, OTHERS, BIDDER, PROMISED);
 
+    /** For queries that must be admitted, since a probe or a loan that comes late rightly gets an impatient one refused. */
+    private static final double PATIENT_S = 120;
+
     @TempDir
     static Path folder;
 
@@ -72,9 +77,10 @@ class TenantsIT {
 
     @Test
     @Order(1)
-    void twoCellsThatRaceForAQuotaGetExactlyAllOfIt() {
+    void twoCellsThatRaceForAQuotaGetExactlyAllOfIt() throws Exception {
         List<QueryRecord> held = race(i -> compute("etl" + i, "etl", i), 5);
-        assertThat(await(client.submit(compute("neighbour", "bidder", 0))).mayRun())
+        assertThat(await(client.submit(compute("neighbour", "bidder", 0).withMaxWaitS(PATIENT_S)))
+                        .mayRun())
                 .isTrue();
         CompletableFuture<QueryRecord> waiting =
                 client.submit(compute("patient", "etl", 1).withMaxWaitS(120));
@@ -86,13 +92,13 @@ class TenantsIT {
 
     @Test
     @Order(2)
-    void bandwidthIsLimitedToo() {
+    void bandwidthIsLimitedToo() throws Exception {
         race(i -> transfer("mover" + i, i), 2);
     }
 
     @Test
     @Order(3)
-    void newNamesShareOneQuota() {
+    void newNamesShareOneQuota() throws Exception {
         race(i -> compute("other" + i, "tenant" + i, i), 2).forEach(one -> await(client.cancel(one.id())));
     }
 
@@ -105,18 +111,24 @@ class TenantsIT {
 
     @Test
     @Order(4)
-    void guaranteedCoresAndABudgetHoldInBothCells() {
+    void guaranteedCoresAndABudgetHoldInBothCells() throws Exception {
         Input atB = new Input("", List.of("b"), 0, 40, 0, false, null, List.of("b"));
         Query large = Query.of("rival@c", 60, List.of(atB)).withTenant("bidder").withMaxWaitS(3);
-        assertThat(await(client.submit(large)).mayRun()).isTrue();
+        assertThat(await(client.submit(large.withMaxWaitS(PATIENT_S))).mayRun()).isTrue();
         assertThat(reason(large.withId("rival@a"))).isEqualTo(Reasons.NO_CAPACITY);
-        assertThat(await(client.submit(large.withId("own@c").withTenant("promised")))
+        assertThat(await(client.submit(
+                                large.withId("own@c").withTenant("promised").withMaxWaitS(PATIENT_S)))
                         .mayRun())
                 .isTrue();
         Stream.of("rival@c", "own@c").forEach(id -> await(client.cancel(id)));
 
+        // The month's budget must not renew on the way.
+        Poll.await(Duration.ofMinutes(2), () -> {
+            ZonedDateTime now = ZonedDateTime.now(ZoneOffset.UTC);
+            return now.minusSeconds(5).getMonth() == now.plusMinutes(1).getMonth();
+        });
         for (int i = 0; i < 3; i++) {
-            Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(10);
+            Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(PATIENT_S);
             assertThat(await(client.submit(moving)).mayRun()).isTrue();
             await(client.complete(moving.id(), null));
         }
@@ -138,7 +150,7 @@ class TenantsIT {
                 .extracting(row -> row.path("place").asText())
                 .containsExactly("", "b>a");
         tollgate("usage", "--by", "tenant", "--out", "usage.csv").expect(0);
-        assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,16,");
+        assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,18,");
     }
 
     @Test
@@ -156,7 +168,9 @@ class TenantsIT {
         assertThat(reason(large)).isEqualTo(Reasons.UNREACHABLE);
         Documents.write(folder.resolve("lifted.json"), TwoRegions.withTenants(LIMITED, MOVER, BIDDER));
         tollgate("topology", "apply", "lifted.json").expect(0);
-        assertThat(await(client.submit(large.withId("cured@a"))).mayRun()).isTrue();
+        assertThat(await(client.submit(large.withId("cured@a").withMaxWaitS(PATIENT_S)))
+                        .mayRun())
+                .isTrue();
     }
 
     @Test
@@ -175,17 +189,26 @@ class TenantsIT {
         assertThat(cluster.running("east-replica-1")).isFalse();
     }
 
-    /** Sends 20 at once, through both cells. They may wait, so that a slow loan refuses none that fits. */
-    private static List<QueryRecord> race(IntFunction<Query> queries, int fitting) {
+    /** Sends 20 at once, through both cells. They wait until those that fit are in, and each cell has refused one more. */
+    private static List<QueryRecord> race(IntFunction<Query> queries, int fitting) throws Exception {
         List<CompletableFuture<QueryRecord>> sent = IntStream.range(0, 20)
-                .mapToObj(i -> client.submit(queries.apply(i).withMaxWaitS(3)))
+                .mapToObj(i -> client.submit(queries.apply(i).withMaxWaitS(PATIENT_S)))
                 .toList();
+        Poll.await(
+                Duration.ofMinutes(1),
+                () -> sent.stream().filter(CompletableFuture::isDone).count() >= fitting);
+        for (int turn = 20; turn < 22; turn++) {
+            assertThat(reason(queries.apply(turn).withMaxWaitS(3))).isEqualTo(Reasons.OVER_QUOTA);
+        }
+        IntStream.range(0, 20)
+                .filter(i -> !sent.get(i).isDone())
+                .forEach(i -> await(client.cancel(queries.apply(i).id())));
         List<QueryRecord> records = sent.stream().map(CompletableFuture::join).toList();
         assertThat(records)
                 .filteredOn(record -> !record.mayRun())
                 .extracting(record -> ((Decision.Rejection) record.decision()).reason())
                 .hasSize(20 - fitting)
-                .containsOnly(Reasons.OVER_QUOTA);
+                .containsOnly(Reasons.CANCELLED);
         return records.stream().filter(QueryRecord::mayRun).toList();
     }
 
@@ -215,7 +238,9 @@ class TenantsIT {
     }
 
     private static double threshold(Query query) {
-        return ((Decision.Admission) await(client.submit(query)).decision()).threshold();
+        return ((Decision.Admission)
+                        await(client.submit(query.withMaxWaitS(PATIENT_S))).decision())
+                .threshold();
     }
 
     private static Launch tollgate(Object... arguments) throws IOException {

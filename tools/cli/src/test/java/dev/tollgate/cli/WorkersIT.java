@@ -57,7 +57,7 @@ class WorkersIT {
 
     @Test
     void aLostWorkerLowersItsSitesCoresAndWhatRunsIsStillReleasedOnce() throws Exception {
-        assertThat(client.submit(atA("running", 70)).mayRun()).isTrue();
+        assertThat(client.submit(atA("running", 70).withMaxWaitS(60)).mayRun()).isTrue();
 
         cluster.kill("a-worker-2");
         assertThat(client.submit(atA("too-much", 10)).decision())
@@ -74,7 +74,7 @@ class WorkersIT {
                         event instanceof Event.Release release && release.id().equals("running"))
                 .hasSize(1);
         assertThat(client.submit(atA("over-half", 51)).mayRun()).isFalse();
-        assertThat(client.submit(atA("half", 50)).mayRun()).isTrue();
+        assertThat(client.submit(atA("half", 50).withMaxWaitS(60)).mayRun()).isTrue();
         client.cancel("half");
 
         cluster.restart("a-worker-2");
@@ -90,7 +90,7 @@ class WorkersIT {
 
     @Test
     void aLoadRunsOnTheWorkersAndItsLinksCarryWhatWasPlanned() throws Exception {
-        JsonNode report = execute("clean", 1);
+        JsonNode report = execute("clean", 1, 60);
         assertThat(report.get("admitted").asInt()).isEqualTo(6);
         assertThat(report.get("bytes_moved").asLong()).isCloseTo(6 * 110_000, within(60L));
         assertThat(report.has("on_time_percent")).isTrue();
@@ -103,12 +103,12 @@ class WorkersIT {
 
     @Test
     void withEverythingLetInAFullSiteMakesAllLate() throws Exception {
-        assertThat(execute("chosen", 90).get("rejected").asInt()).isPositive();
-        assertThat(execute("all", 90, "--let-all-in").get("late").asInt()).isEqualTo(6);
+        assertThat(execute("chosen", 90, 0).get("rejected").asInt()).isPositive();
+        assertThat(execute("all", 90, 0, "--let-all-in").get("late").asInt()).isEqualTo(6);
     }
 
     /** Six queries at once, which read at c, work at b, and send their results to a. */
-    private static JsonNode execute(String name, double cores, String... options) throws Exception {
+    private static JsonNode execute(String name, double cores, double maxWaitS, String... options) throws Exception {
         Input input = new Input("", List.of("c"), 0.1, cores, 0.01, true, null, null);
         Files.write(
                 folder.resolve(name + ".jsonl"),
@@ -118,7 +118,8 @@ class WorkersIT {
                                 .tenant("t")
                                 .resultSite("a")
                                 .computeSites(List.of("b"))
-                                .build())
+                                .build()
+                                .withMaxWaitS(maxWaitS))
                         .map(query -> new String(Json.bytes(new TraceLine(0, 1, query)), StandardCharsets.UTF_8))
                         .toList());
         Stream<String> command = Stream.of(
