@@ -6,6 +6,9 @@ cores=$(nproc)
 logs=$PWD/target/ci
 rm -rf "$logs" && mkdir -p "$logs"
 
+# A node sizes itself as if its cluster had the machine alone. Here many share it, and none lives long enough to repay a large heap or the optimizing compiler.
+export TOLLGATE_NODE_OPTIONS="-XX:TieredStopAtLevel=1 -Xms48m"
+
 # The running suites, by process ID.
 declare -A suite_name=() suite_cores=() suite_start=() suite_log=()
 busy_cores=0 summary=() failed=()
@@ -75,8 +78,7 @@ finish() {
   printf '%s\n' "${summary[@]}"
   for name in "${failed[@]}"; do
     printf '\nFAILED: %s\n' "$name"
-    { grep -E -m 8 '<<< (FAILURE|ERROR)|^\[ERROR\] .|FAILED|^ *not ok' "$logs/${name//[\/ ]/-}.log" ||
-      tail -n 8 "$logs/${name//[\/ ]/-}.log"; } | cut -c1-200
+    .ci/causes "$logs/${name//[\/ ]/-}.log"
   done
   printf '\n%d of %d suites failed, in %d s on %d cores.\n' ${#failed[@]} ${#summary[@]} "$SECONDS" "$cores"
   [ ${#failed[@]} -eq 0 ]
@@ -92,6 +94,8 @@ from_build=("-Dmaven.repo.local=$repository" "-Dmaven.repo.local.tail=$HOME/.m2/
 # Failsafe takes no notice of -DskipTests.
 build() {
   maven -T1C -Dquick -Parchive -DskipTests -DskipITs verify deploy:deploy "-DaltDeploymentRepository=ci::file://$repository"
+  # Surefire and the checks fetch their parts only as they run. One small module does that, so that no two Mavens do at once.
+  maven "${from_build[@]}" -pl runtime/clock verify
 }
 
 # The formatter, the linter and the null check cost ten times as much as the build, so they too take the modules side by side.
@@ -102,7 +106,7 @@ lint_module() { maven "${from_build[@]}" -pl "$1" spotless:check test-compile; }
 mapfile -t modules < <(du -s ./*/*/src/*/java | sort -rn | cut -d/ -f2,3 | awk '!seen[$0]++ && $0 != "testing/spark"')
 
 # test_module MODULE [MAVEN_OPTION...]. It names the profiles to leave out, since -Dquick would also skip ArchiveIT.
-test_module() { maven "${from_build[@]}" '-Pbuilt,!checks,!archive' -pl "$@" verify; }
+test_module() { maven --offline "${from_build[@]}" '-Pbuilt,!checks,!archive' -pl "$@" verify; }
 
 # The trial's first build fetches Spark, and its pom stands outside the main build.
 build_spark_trial() { ./mvnw -B --no-transfer-progress -f testing/spark/pom.xml compile spotless:check; }

@@ -38,7 +38,7 @@
       </plugin>
       <plugin>
         <artifactId>maven-shade-plugin</artifactId>
-        <version>3.6.0</version>
+        <version>${shade.version}</version>
         <executions>
           <execution>
             <goals>

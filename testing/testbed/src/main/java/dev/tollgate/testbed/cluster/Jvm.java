@@ -29,6 +29,8 @@ public final class Jvm {
     private static final List<String> NATIVE_CODE =
             List.of("--enable-native-access=ALL-UNNAMED", "-Dsun.misc.unsafe.memory.access=allow");
 
+    private static final String NO_OPTIMIZER = "-XX:TieredStopAtLevel=1";
+
     private Jvm() {}
 
     public static String java() {
@@ -39,9 +41,9 @@ public final class Jvm {
         return CORES < CORES_FOR_FULL_SPEED;
     }
 
-    /** Whether the cores can take the rehearsals of that many nodes, which all start at once. */
-    static boolean affordsRehearsals(long nodes) {
-        return !cramped() && nodes <= CORES;
+    /** Whether the cores can take the rehearsals of that many nodes, which all start at once. They serve only the optimizing compiler. */
+    static boolean affordsRehearsals(String role, long nodes) {
+        return !cramped() && nodes <= CORES && !given(role).contains(NO_OPTIMIZER);
     }
 
     /** The options, the class path and the main class, on a machine that runs so many replicas. */
@@ -50,12 +52,7 @@ public final class Jvm {
     }
 
     public static List<String> arguments(String role, long replicas, String mainClass) {
-        List<String> given = Stream.of(
-                        "TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
-                .map(variable -> System.getenv().getOrDefault(variable, "").strip())
-                .filter(options -> !options.isEmpty())
-                .flatMap(options -> Stream.of(options.split("\\s+")))
-                .toList();
+        List<String> given = given(role);
         List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         arguments.addAll(SHALLOW_INLINING);
         arguments.addAll(NO_VERIFIER);
@@ -66,12 +63,20 @@ public final class Jvm {
         return arguments;
     }
 
+    private static List<String> given(String role) {
+        return Stream.of("TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
+                .map(variable -> System.getenv().getOrDefault(variable, "").strip())
+                .filter(options -> !options.isEmpty())
+                .flatMap(options -> Stream.of(options.split("\\s+")))
+                .toList();
+    }
+
     private static List<String> tuning(String role, long replicas, List<String> given) {
         if (role.equals("worker")) {
-            return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=1");
+            return List.of("-XX:+UseSerialGC", NO_OPTIMIZER, "-Xms24m", "-XX:ActiveProcessorCount=1");
         }
         if (cramped()) {
-            return List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms48m");
+            return List.of("-XX:+UseSerialGC", NO_OPTIMIZER, "-Xms48m");
         }
         List<String> tuning = new ArrayList<>(Heap.hugePages());
         if (role.equals("replica")) {

@@ -143,7 +143,7 @@ final class Processes {
         command.addAll(Jvm.arguments(node.role(), replicas));
         command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
         command.addAll(List.of("--config", folder.config(node.name()).toString()));
-        if (node.serves() && !Jvm.affordsRehearsals(serving.size())) {
+        if (node.serves() && !Jvm.affordsRehearsals(node.role(), serving.size())) {
             command.add("--no-rehearsal");
         }
         return command;

@@ -4,6 +4,7 @@ import dev.tollgate.audit.AuditReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,9 @@ public record LoadReport(
     /** For people. The lines may quote what a server sent. */
     public List<String> lines() {
         List<String> lines = new ArrayList<>();
+        if (!passed()) {
+            lines.add("FAILED: " + worstFault());
+        }
         lines.add("Sent %,d queries: %,d admitted, %,d rejected%s%s."
                 .formatted(
                         sent,
@@ -79,5 +83,18 @@ public record LoadReport(
         errors.forEach((message, count) -> lines.add("%,d calls failed: %s".formatted(count, message)));
         lines.addAll(audit.lines());
         return lines;
+    }
+
+    private String worstFault() {
+        return Stream.of(
+                        audit.examples().stream()
+                                .map(example -> "promise %d is broken: %s"
+                                        .formatted(example.promise().number(), example.what())),
+                        audit.gaps().stream().map(gap -> "the audit is incomplete: " + gap),
+                        errors.entrySet().stream()
+                                .map(error -> "%,d calls failed: %s".formatted(error.getValue(), error.getKey())))
+                .flatMap(faults -> faults)
+                .findFirst()
+                .orElse("the work did not run as planned");
     }
 }
