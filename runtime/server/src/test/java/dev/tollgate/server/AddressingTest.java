@@ -75,12 +75,9 @@ class AddressingTest {
     }
 
     @Test
-    void anUnaddressedMessageIsHeardOnlyUntilTheLevelRises() throws Exception {
+    void anUnaddressedMessageIsDroppedEvenBeforeTheLevelRises() throws Exception {
         start(Nodes.TWO_CELLS.foundedAt(FeatureLevel.TWO));
-        sendBare(echo(1));
-        assertThat(new Envelope.Tell(leader.messages.take())).isEqualTo(echo(1));
 
-        leader.config = Nodes.TWO_CELLS;
         sendBare(echo(2));
         send(EU, echo(3));
 

@@ -1,7 +1,8 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Message;
-import dev.tollgate.model.Capability;
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Recipient.Mismatch;
@@ -25,7 +26,6 @@ final class Addressing {
     private final ToLongFunction<String> generationOfCell;
     private final Map<Mismatch, Long> dropped = new ConcurrentHashMap<>();
     private final AtomicLong warnAgainAtMs = new AtomicLong(Long.MIN_VALUE);
-    private volatile boolean addressRequired;
     private volatile @Nullable LocalReplica replica;
 
     Addressing(NodeConfig self, Sightings sightings, ToLongFunction<String> generationOfCell) {
@@ -35,16 +35,13 @@ final class Addressing {
         learn(self.founding());
     }
 
-    /** The replica's log then says which generation this node is, and may be the first to tell of a new level. */
+    /** The replica's log then says which generation this node is, and may be the first to tell of the cluster's ID. */
     void follow(LocalReplica local) {
         replica = local;
     }
 
-    /** An upgraded cluster gets its ID as its level rises, so its nodes' files have neither. */
+    /** An upgraded cluster gets its ID as its level rises, so its nodes' files have none. */
     void learn(ClusterConfig config) {
-        if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
-            addressRequired = true;
-        }
         if (config.clusterId() != null && sightings.clusterId() == null) {
             sightings.joinCluster(config.clusterId());
         }
@@ -64,12 +61,10 @@ final class Addressing {
         return new Packet(new Packet.Header(recipient, self.name(), log), envelope);
     }
 
-    /** A node of release 0.3.0 gives no name to answer to. */
+    /** For a packet that was accepted. */
     Packet answer(Packet asked, Envelope envelope) {
-        Packet.Header header = asked.header();
-        return header == null
-                ? new Packet(null, envelope)
-                : new Packet(Recipient.caller(cluster(), header.from()), self.name(), envelope);
+        return new Packet(
+                Recipient.caller(cluster(), requireNonNull(asked.header()).from()), self.name(), envelope);
     }
 
     /** Tells the sender of a dropped packet to look elsewhere. Null if it could not read that, or has sent one itself. */
@@ -106,7 +101,7 @@ final class Addressing {
         Recipient here = here();
         Packet.Header header = packet.header();
         if (header == null) {
-            return addressRequired || here.cluster() != null ? Mismatch.UNADDRESSED : null;
+            return Mismatch.UNADDRESSED;
         }
         Mismatch mismatch = header.to().mismatchWith(here);
         // A cell that was founded anew on empty disks must still hear that its own cluster remembers another log. And
@@ -143,7 +138,8 @@ final class Addressing {
         }
         Packet.Header header = packet.header();
         if (header == null) {
-            LOG.warn("Dropped a message from a node of an older release, which this cluster has left. Upgrade it.");
+            LOG.warn(
+                    "Dropped a message from a node of release 0.3.0 or earlier, which cannot run beside this one. Upgrade it.");
         } else {
             LOG.warn(
                     "Dropped a message from {} ({} differs): it is for {}, and this is {}. Give that node its current"

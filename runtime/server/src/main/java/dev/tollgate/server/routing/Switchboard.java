@@ -304,8 +304,7 @@ public final class Switchboard implements Agent.Network {
 
     private void noteReport(Packet packet) {
         if (packet.envelope() instanceof Envelope.WhoLeads question && question.node() != null) {
-            Packet.Header header = packet.header();
-            String clusterId = header == null ? null : header.to().cluster();
+            String clusterId = requireNonNull(packet.header()).to().cluster();
             reports.heard(question.node(), question.featureLevel(), clusterId, Monotonic.millis());
         }
     }

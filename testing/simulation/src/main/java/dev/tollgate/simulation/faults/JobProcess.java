@@ -101,10 +101,10 @@ final class JobProcess {
         }
         if (replacement != null) {
             poll(replacement);
-        } else if (state == State.RUNNING && jobs.mix != Jobs.Mix.ONLY_RESUMING_AT_ANY_LEVEL && dice.chance(0.3)) {
+        } else if (state == State.RUNNING && dice.chance(0.3)) {
             replace();
         }
-        if (resumes < MOST_RESUMES_IN_A_ROW && jobs.mix != Jobs.Mix.ONLY_REPLACING_AT_ANY_LEVEL && dice.chance(0.04)) {
+        if (resumes < MOST_RESUMES_IN_A_ROW && dice.chance(0.04)) {
             new JobProcess(
                             jobs,
                             estate,

@@ -1,6 +1,5 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
@@ -14,18 +13,9 @@ final class Jobs {
     /** The seeds up to this one are older than these clients, and run as they always have. */
     static final long LAST_SEED_WITHOUT = 2000;
 
-    /** Which jobs a run has. Tests narrow it, to show each fault of the rule of level 2 by itself. */
-    enum Mix {
-        /** They count on {@link Capability#SUPERSEDED_PROMISES}, and so start only once their cell has it. */
-        ALL,
-        ONLY_REPLACING_AT_ANY_LEVEL,
-        ONLY_RESUMING_AT_ANY_LEVEL
-    }
-
     final World world;
     final FaultDice dice;
     final Calls calls;
-    final Mix mix;
     final Consumer<Belief> beliefs;
     final Consumer<String> tally;
     private final RandomQueries queries;
@@ -36,14 +26,12 @@ final class Jobs {
             World world,
             FaultDice dice,
             Calls calls,
-            Mix mix,
             @Nullable RandomDeadlines deadlines,
             Consumer<Belief> beliefs,
             Consumer<String> tally) {
         this.world = world;
         this.dice = dice;
         this.calls = calls;
-        this.mix = mix;
         this.deadlines = deadlines;
         this.beliefs = beliefs;
         this.tally = tally;
@@ -59,8 +47,7 @@ final class Jobs {
         int site = dice.below(estate.siteCount());
         String id = "job" + nextNumber() + estate.suffix(site, estate.homeOfSite(site));
         int home = estate.homeOf(id);
-        if (home < world.groups().size()
-                && (mix != Mix.ALL || world.group(home).books().estate().has(Capability.SUPERSEDED_PROMISES))) {
+        if (home < world.groups().size()) {
             JobProcess.submit(this, estate, next(id, estate));
         }
     }

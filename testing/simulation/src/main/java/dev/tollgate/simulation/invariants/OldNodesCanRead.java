@@ -4,7 +4,6 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Batch;
-import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replay.world.LeaderProcess;
@@ -19,14 +18,23 @@ public final class OldNodesCanRead implements Invariant {
             Entry$Problems Entry$Lent Entry$Returned Entry$LongestLease Entry$GrantTerm Entry$WriteOff Entry$WrittenOff
             Entry$TermOver Entry$Pin Entry$OpenShares Entry$Amend Entry$Fence Entry$Seen Entry$WentBack Entry$Settle
             Entry$Withhold Entry$Note Entry$Resume Entry$HoldTerm Entry$KeepLoan Entry$PassOn Entry$Cosign Entry$Drained
-            Entry$Vacated Entry$DayBegun
+            Entry$Vacated Entry$DayBegun Entry$StopLifted Entry$DateProven
             Answer$Recorded Answer$Conflict Answer$Pending Answer$Unknown Answer$Invalid Answer$Gone Answer$Overloaded
             Answer$Unavailable Answer$Misdirected Answer$Quoted Answer$Synced Answer$Waiting Answer$Listed Answer$Day
             Answer$Asked Answer$Reported
             Message$Probe Message$Crossing Message$Echo Message$Gossip""".split("\\s+"));
 
     private final Set<Class<?>> seen = new HashSet<>();
+    private final Set<String> known;
     private boolean raised;
+
+    public OldNodesCanRead() {
+        this(LAST_RELEASE);
+    }
+
+    OldNodesCanRead(Set<String> known) {
+        this.known = known;
+    }
 
     @Override
     public void recorded(int cell, Event event) {
@@ -35,16 +43,7 @@ public final class OldNodesCanRead implements Invariant {
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
-        for (Entry entry : batch.entries()) {
-            check(entry);
-            // The last release would skip the field, and so book the admission differently.
-            if (!raised
-                    && entry instanceof Entry.Admit admit
-                    && (admit.query().finishWithinS() != null
-                            || admit.decision().placement().deadline() != null)) {
-                throw new Violation(this, admit.query().id() + " has a deadline before the feature level rose");
-            }
-        }
+        batch.entries().forEach(this::check);
     }
 
     @Override
@@ -59,9 +58,7 @@ public final class OldNodesCanRead implements Invariant {
 
     private void check(Object written) {
         Class<?> type = written.getClass();
-        if (!raised
-                && seen.add(type)
-                && !LAST_RELEASE.contains(type.getName().replace(type.getPackageName() + ".", ""))) {
+        if (!raised && seen.add(type) && !known.contains(type.getName().replace(type.getPackageName() + ".", ""))) {
             throw new Violation(this, written + " was written before the feature level rose");
         }
     }

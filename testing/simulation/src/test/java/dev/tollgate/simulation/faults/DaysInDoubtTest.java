@@ -144,19 +144,6 @@ class DaysInDoubtTest {
     }
 
     @Test
-    void duringAnUpgradeABudgetIsNotSpentWhileTheDayIsInDoubt() {
-        found(6, FeatureLevel.OLDEST);
-        assertThat(spend(0.3)).isEqualTo(ADMITTED);
-        world.network().isolate(0, 1);
-        outage(Duration.ofHours(36), false);
-        stage.runFor(4);
-        assertThat(spend(0.6)).isEqualTo(Reasons.UNREACHABLE);
-        world.network().heal();
-        stage.runFor(5);
-        assertThat(spend(0.99)).isEqualTo(ADMITTED);
-    }
-
-    @Test
     void whatWasSpentBeforeAnUpgradeCountsAfterItUntilMidnight() {
         found(6, FeatureLevel.OLDEST);
         assertThat(spend(0.7)).isEqualTo(ADMITTED);

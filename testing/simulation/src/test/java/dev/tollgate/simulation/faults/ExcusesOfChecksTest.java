@@ -8,37 +8,14 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.TermRequest;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
-import dev.tollgate.model.TenantLimit;
-import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
-import dev.tollgate.simulation.invariants.ReleasedOnce;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Planted bugs that look like what a check excuses. Each script passes without its bug. */
 class ExcusesOfChecksTest {
-    private static final TenantLimit WAITS_BY_DEFAULT =
-            new TenantLimit("default", null, null, null, 60.0, null, null, null, null, Map.of());
-
-    @Test
-    void roomThatIsKeptAtLevelTwoForAReplacementWhichCouldNotWait() {
-        renewAReplacement(Tampering.NONE);
-        assertCaught(ReleasedOnce.class, () -> renewAReplacement(sayingItMayBePolled(true)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void roomThatAPollFreesAtLevelTwo(boolean byDefault) {
-        pollAReplacement(byDefault, Tampering.NONE);
-        assertCaught(HoldersFit.class, () -> pollAReplacement(byDefault, sayingItMayBePolled(false)));
-    }
-
     @Test
     void roomThatARenewalOfAReplacementFreesAtLevelThree() {
         Regions regions = new Regions(HoldersFit.class);
@@ -62,27 +39,6 @@ class ExcusesOfChecksTest {
     @Test
     void anHeirThatFreesWhatIsPinned() {
         assertCaught(NeverOverbooked.class, () -> freeALostBorrowersRoom(true, true));
-    }
-
-    private static void renewAReplacement(Tampering bug) {
-        Regions regions = Regions.atLevel(FeatureLevel.TWO);
-        regions.stage.world.setTampering(bug);
-        String old = regions.admit(regions.pinned(NA, "na1", 40).withLeaseS(600));
-        regions.renew(regions.admit(regions.pinned(NA, "na2", 40).withReplaces(old)));
-    }
-
-    /** No answer about the replacement reaches its holder. */
-    private static void pollAReplacement(boolean byDefault, Tampering bug) {
-        Regions regions =
-                byDefault ? Regions.atLevel(FeatureLevel.TWO, WAITS_BY_DEFAULT) : Regions.atLevel(FeatureLevel.TWO);
-        regions.stage.world.setTampering(bug);
-        Query old = regions.pinned(NA, "na1", 320).withLeaseS(600);
-        regions.stage.submit(old);
-        regions.stage.runFor(1);
-        regions.renew(regions.admit(
-                regions.pinned(NA, "na2", 320).withMaxWaitS(byDefault ? 0 : 60).withReplaces(old.id())));
-        regions.stage.submit(regions.pinned(NA, "na1", 320));
-        regions.stage.runFor(1);
     }
 
     /** The borrower's books keep the lease past its promise, and the heir frees all of the site after its write-off. */
@@ -125,19 +81,5 @@ class ExcusesOfChecksTest {
                 asked.clockMs(),
                 asked.pins(),
                 asked.dateMs());
-    }
-
-    private static Tampering sayingItMayBePolled(boolean polled) {
-        return PlantedBugs.inEntries(entry -> entry instanceof Entry.Admit admit
-                ? new Entry.Admit(
-                        admit.query(),
-                        admit.decision(),
-                        admit.guaranteed(),
-                        admit.carried(),
-                        admit.paidMicroUsd(),
-                        admit.shrinks(),
-                        admit.expectedS(),
-                        polled)
-                : entry);
     }
 }

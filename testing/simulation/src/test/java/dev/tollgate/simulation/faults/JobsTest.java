@@ -3,7 +3,6 @@ package dev.tollgate.simulation.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.ledger.Entry;
-import dev.tollgate.model.Capability;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.OneHolderRuns;
@@ -27,31 +26,23 @@ class JobsTest {
                         kind -> assertThat(campaign.counts().get(kind)).as(kind).isGreaterThan(100));
     }
 
-    /** Some seeds begin at level 2, and so run the rule of the last release. */
     @Test
-    void theRuleOfLevelTwoIsCaughtFreeingTheOldRoomWhenAReplacementIsPolled() {
-        assertThat(firstCatch(Jobs.Mix.ONLY_REPLACING_AT_ANY_LEVEL, HoldersFit.class, Tampering.NONE))
-                .isPresent();
-    }
-
-    @Test
-    void theRuleOfLevelTwoIsCaughtLettingAResumerStartBesideAPlainSubmitter() {
-        assertThat(firstCatch(Jobs.Mix.ONLY_RESUMING_AT_ANY_LEVEL, OneHolderRuns.class, Tampering.NONE))
-                .isPresent();
+    void aResumeThatWaitsForNoEarlierHolderIsCaught() {
+        Tampering hasty = PlantedBugs.inEntries(
+                entry -> entry instanceof Entry.Resume resume ? new Entry.Renew(resume.id()) : entry);
+        assertThat(firstCatch(OneHolderRuns.class, hasty)).isPresent();
     }
 
     @Test
     void anEndingThatLosesItsHoldersNameIsCaught() {
         Tampering nameless = PlantedBugs.inEntries(
                 entry -> entry instanceof Entry.Cancel cancel ? new Entry.Cancel(cancel.id()) : entry);
-        assertThat(firstCatch(Jobs.Mix.ALL, HoldersFit.class, nameless)).isPresent();
+        assertThat(firstCatch(HoldersFit.class, nameless)).isPresent();
     }
 
-    private static OptionalLong firstCatch(Jobs.Mix mix, Class<?> checker, Tampering bug) {
+    private static OptionalLong firstCatch(Class<?> checker, Tampering bug) {
         return LongStream.rangeClosed(1, SEEDS)
-                .filter(seed -> Simulation.withJobs(seed, mix).beginsWith(Capability.SUPERSEDED_PROMISES)
-                        == (mix == Jobs.Mix.ALL))
-                .filter(seed -> PlantedBugsTest.catches(Simulation.withJobs(seed, mix), checker, bug))
+                .filter(seed -> PlantedBugsTest.catches(Simulation.withJobs(seed), checker, bug))
                 .findFirst();
     }
 }

@@ -1,16 +1,13 @@
 package dev.tollgate.simulation.faults;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
-import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
@@ -108,18 +105,6 @@ final class PlantedBugs {
                         && !estate.isLifted(index))
                 .findFirst()
                 .orElse(resource);
-    }
-
-    /** A stored snapshot is read back at the newest feature level, whatever it had. */
-    static Tampering skippingALevel() {
-        return new Tampering() {
-            @Override
-            public Snapshot restored(Snapshot snapshot) {
-                ObjectNode stored = Json.TOLERANT.valueToTree(snapshot);
-                stored.withObject("/charter").put("feature_level", FeatureLevel.LATEST);
-                return Json.TOLERANT.convertValue(stored, Snapshot.class);
-            }
-        };
     }
 
     /** Changes a counter in the very news that the leader made. */

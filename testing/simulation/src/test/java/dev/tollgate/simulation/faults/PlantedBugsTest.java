@@ -29,7 +29,6 @@ import dev.tollgate.simulation.invariants.LoansAgree;
 import dev.tollgate.simulation.invariants.LoansCoverPromises;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.simulation.invariants.NoGuessing;
-import dev.tollgate.simulation.invariants.OldNodesCanRead;
 import dev.tollgate.simulation.invariants.OneConfigPerVersion;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.ReleasedOnce;
@@ -159,11 +158,6 @@ class PlantedBugsTest {
     @Test
     void aFormerOwnerThatSaysThatNothingIsInUse() {
         assertCaught(NeverOverbooked.class, inCounters(gossip -> gossip.status().formerUse(), 0));
-    }
-
-    @Test
-    void aNewRecordBeforeTheLevelHasRisen() {
-        assertCaught(OldNodesCanRead.class, PlantedBugs.skippingALevel());
     }
 
     @Test
