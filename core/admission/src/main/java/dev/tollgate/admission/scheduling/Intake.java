@@ -29,6 +29,8 @@ public final class Intake {
     /** Past this delay a heavy tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
+    private static final int PLANS_TIMED_TOGETHER = 8;
+
     private static final class Lane implements Comparable<Lane> {
         /** Those that were planned before, which go first. */
         final Deque<Attempt> again = new ArrayDeque<>(2);
@@ -41,9 +43,24 @@ public final class Intake {
         /** The estimated planning time of what it holds. */
         long queued;
 
+        /** The quickest of its last few plans. A pause lengthens only one of them. */
+        long timePerPlan;
+
+        private long quickest = Long.MAX_VALUE;
+        private int timed;
+
         Lane(long order, long served) {
             this.order = order;
             this.served = served;
+        }
+
+        void took(long time) {
+            quickest = Math.min(quickest, time);
+            if (++timed == PLANS_TIMED_TOGETHER) {
+                timePerPlan = quickest;
+                quickest = Long.MAX_VALUE;
+                timed = 0;
+            }
         }
 
         boolean isEmpty() {
@@ -104,9 +121,9 @@ public final class Intake {
     }
 
     void planned(Attempt attempt, long took) {
-        if (took > estimate(attempt)) {
-            requireNonNull(lanes.get(attempt.query.tenant())).served += took - estimate(attempt);
-        }
+        Lane lane = requireNonNull(lanes.get(attempt.query.tenant()));
+        lane.served += Math.max(0, took - estimate(attempt));
+        lane.took(took);
     }
 
     /** The turn ran out before these were planned. */
@@ -129,9 +146,13 @@ public final class Intake {
         size += change;
     }
 
+    /** A late queue is its tenant's fault if it would be late with the leader to itself, or is most of the backlog. */
     boolean isOverloaded(String tenant) {
         Lane lane = lanes.get(tenant);
-        return lane != null && delay(lane) > MAX_DELAY && Backlog.blames(lane.queued, queued, busyLanes, TURN);
+        return lane != null
+                && delay(lane) > MAX_DELAY
+                && (lane.arrivals.size() * lane.timePerPlan > MAX_DELAY
+                        || Backlog.blames(lane.queued, queued, busyLanes, TURN));
     }
 
     Set<String> overloadedTenants() {
