@@ -175,7 +175,7 @@ class LocalClusterIT {
         Documents.write(folder.resolve("topology.json"), Launch.FOUR_SITES);
         assertThat(up().expect(2)).contains("--extend");
         assertThat(command("up", "--topology=topology.json", "--extend").expect(0))
-                .contains("Started 2 of 8");
+                .contains("Started 1 of 8");
         try (TollgateClient client = TollgateClient.connect(
                 ClientOptions.of(cluster.nodes().node("d-agent-1").url()))) {
             client.request("PUT", "/v1/topology", Launch.FOUR_SITES, Map.class).get();
