@@ -3,8 +3,10 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LoanRule;
+import dev.tollgate.ledger.ProvenDate;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -52,14 +54,15 @@ final class PlantedBugs {
 
     /** The ledger's date runs a month ahead every second, so it soon forgets each bill. */
     static Tampering forgettingBills() {
-        return new Tampering() {
-            @Override
-            public Batch logged(Batch batch) {
-                long aheadMs =
-                        batch.timeMs() / 1000 % 10_000 * Duration.ofDays(31).toMillis();
-                return new Batch(batch.epoch(), batch.seq(), batch.timeMs() + aheadMs, batch.entries());
+        return inEntries(entry -> {
+            if (!(entry instanceof Entry.DateProven proven)) {
+                return entry;
             }
-        };
+            long dateMs = proven.date().bounds().earliestMs();
+            long aheadMs = dateMs / 1000 % 10_000 * Duration.ofDays(31).toMillis();
+            return new Entry.DateProven(new ProvenDate(
+                    DateBounds.ofMs(dateMs + aheadMs), proven.date().anchors()));
+        });
     }
 
     /** The leases of a stored snapshot have lost their part of the sites' pools. */
