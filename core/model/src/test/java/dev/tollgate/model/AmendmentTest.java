@@ -128,6 +128,26 @@ class AmendmentTest {
     }
 
     @Test
+    void aLongerWordAboutTheSameCellsIsRefusedWhateverElseItMoves() {
+        ClusterConfig quick = new Amendment(FIRST.amend(WITH_DXB), List.of("eu"))
+                .assign("ap", new Assignment(false, List.of("eu1"), List.of(), null, 60));
+        for (List<String> sites : List.of(List.<String>of(), List.of("eu1"), List.of("dxb"))) {
+            assertThatThrownBy(() -> new Amendment(quick, List.of("eu"))
+                            .assign("ap", new Assignment(false, sites, List.of(), null, 3600)))
+                    .hasMessageContainingAll("leases_end_in_s", "60 s that eu1 was given");
+        }
+    }
+
+    @Test
+    void aCellThatIsFencedLaterCanBeGivenALongerWord() {
+        ClusterConfig quick = new Amendment(FIRST, List.of("eu"))
+                .assign("ap", new Assignment(false, List.of("eu1"), List.of(), null, 60));
+        Estate estate = new Estate(new Amendment(quick, List.of("na", "eu"))
+                .assign("ap", new Assignment(false, List.of("na1"), List.of(), null, 3600)));
+        assertThat(estate.moves()).allMatch(move -> move.leasesEndInS(NA) == 3600);
+    }
+
+    @Test
     void theWordAboutAFencedCellAlsoShortensTheWaitOfAnEarlierHeir() {
         ClusterConfig early =
                 new Amendment(FIRST.amend(WITH_DXB), List.of()).assign("na", taking(false, List.of("dxb"), List.of()));
