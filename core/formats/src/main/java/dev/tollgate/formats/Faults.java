@@ -2,6 +2,7 @@ package dev.tollgate.formats;
 
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,12 +49,16 @@ final class Faults {
 
     /** A value is built before its unknown fields are reported, so a misspelt field would pass for a missing one. */
     static InvalidInputException of(ValueInstantiationException fault, ObjectReader reader, byte[] document) {
-        List<String> known = reader.getConfig().introspect(fault.getType()).findProperties().stream()
+        BeanDescription type = reader.getConfig().introspect(fault.getType());
+        List<String> known = type.findProperties().stream()
                 .filter(BeanPropertyDefinition::couldDeserialize)
                 .map(BeanPropertyDefinition::getName)
                 .toList();
+        Set<String> ignored = reader.getConfig()
+                .getDefaultPropertyIgnorals(type.getBeanClass(), type.getClassInfo())
+                .getIgnored();
         return fieldsAt(fault, reader, document)
-                .filter(name -> !known.contains(name))
+                .filter(name -> !known.contains(name) && !ignored.contains(name))
                 .findFirst()
                 .map(name -> unknownField(name, known).within(path(fault)))
                 .orElseGet(() -> of(fault));

@@ -22,6 +22,11 @@ public sealed interface Event {
 
     Instant time();
 
+    /** A cell's first event has one machine's date, since its leader has yet to hear any other. No report may go by it. */
+    default boolean hasAgreedDate() {
+        return seq() > 1 || !(this instanceof Amend);
+    }
+
     /**
      * An admission.
      *

@@ -69,7 +69,8 @@ final class Inquiries implements AutoCloseable {
                     lists,
                     reply,
                     Answer.Waiting.class,
-                    all -> QueryLister.waiting(all.queries(), Instant.now(), leader.originMicros, list));
+                    all -> QueryLister.waiting(
+                            all.queries(), Instant.ofEpochMilli(all.dateMs()), leader.originMicros, list));
         } else if (request instanceof Request.ReadActivity read) {
             afterSync(lists, reply, () -> new Answer.Day(consensus.activity().view(read.from(), read.tenant())));
         } else if (request instanceof Request.ReadQuery read) {

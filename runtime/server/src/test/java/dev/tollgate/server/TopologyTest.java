@@ -2,6 +2,7 @@ package dev.tollgate.server;
 
 import static dev.tollgate.server.Calls.query;
 import static dev.tollgate.server.Nodes.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
@@ -14,8 +15,12 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's view of the topology, in front of scripted leaders of three cells. */
 @Timeout(120)
@@ -79,7 +86,64 @@ class TopologyTest {
     @Test
     void aCellIsFencedThoughTheFirstOtherOneIsLostToo() throws Exception {
         start(FIRST, ap);
-        await(() -> agent.post("/v1/cells/eu/fence", "").status() == 200);
+        assertThat(agent.post("/v1/cells/us/fence?timeout_s=60", "").status()).isEqualTo(400);
+        await(() -> agent.post("/v1/cells/eu/fence?timeout_s=60", "").status() == 200);
+    }
+
+    @Test
+    void noCellIsFencedWhileAnotherThatMayHearItIsSilent() throws Exception {
+        start(FIRST, us);
+        us.holds = Request.Fence.class::isInstance;
+        for (int repeat = 0; repeat < 2; repeat++) {
+            assertThat(agent.post("/v1/cells/eu/fence?timeout_s=30", "").at("/detail"))
+                    .contains("may still hear it: ap");
+        }
+        assertThat(us.held).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/topology", "/v1/cells/us"})
+    void aChangeWithNoVersionIsDroppedOnceItsCallerHasLeft(String path) throws Exception {
+        startToChange();
+        sendBare(path, path.equals("/v1/topology") ? Json.text(WITH_AMS) : "{\"sites\": [\"fra\"]}")
+                .close();
+
+        await(() -> !eu.held.isEmpty() || hasRefusedAChange());
+        assertThat(eu.held).isEmpty();
+    }
+
+    @Test
+    @KnownBug("NEW2100")
+    void aLateCopyOfAChangeIsDroppedThoughItsConnectionHasNotClosedYet() throws Exception {
+        startToChange();
+        ClusterConfig third = SECOND.amend(WITH_AMS.withAdmissionUsd(5.0));
+        List.of(eu, us, ap).forEach(leader -> goBy(leader, third));
+
+        try (Socket unused = sendBare("/v1/topology", Json.text(WITH_AMS))) {
+            await(() -> !eu.held.isEmpty() || hasRefusedAChange());
+            assertThat(eu.held).isEmpty();
+        }
+    }
+
+    @Test
+    void aMoveWithNoVersionThatAnotherChangeOvertakesMayBeRepeated() throws Exception {
+        start(FIRST, eu, us, ap);
+        eu.answers = request ->
+                request instanceof Request.Assign ? new Answer.Invalid("base_version", "is 1.") : synced(FIRST);
+        await(() -> {
+            Calls.Reply reply = agent.put("/v1/cells/us", "{\"sites\": [\"fra\"]}");
+            assertThat(reply.status()).isEqualTo(503);
+            return reply.text().contains("Another change came first");
+        });
+    }
+
+    @Test
+    void aMistakeInASavedTopologyIsNotBlamedOnItsVersion() throws Exception {
+        start(FIRST);
+        String saved = """
+                {"version": 1, "sites": [{"name": "a", "region": "r", "servers": 1, "cores_per_server": 8}],
+                 "links": [{"a": "a", "b": "typo", "gbps": 1, "usd_per_gb": 0, "rtt_ms": 1}]}""";
+        assertThat(agent.put("/v1/topology", saved).at("/field")).isEqualTo("links[0].b");
     }
 
     @Test
@@ -181,12 +245,51 @@ class TopologyTest {
     }
 
     @Test
+    void reportsGoByTheCellsDateAndNotTheNodes() throws Exception {
+        long dateMs = Instant.parse("2021-03-01T12:00:00Z").toEpochMilli();
+        us.answers = request -> request instanceof Request.ListQueries
+                ? new Answer.Listed(List.of(), null)
+                : new Answer.Synced(1, FIRST, List.of(), dateMs);
+        us.holds = Request.ReadActivity.class::isInstance;
+        start(FIRST, us);
+
+        assertThat(answered(() -> agent.get("/v1/usage?cell=us&from=2021-03-02T00:00:00Z"))
+                        .at("/detail"))
+                .contains("is not before 2021-03-01T12:00:00.001Z");
+        assertThat(answered(() -> agent.get("/v1/events?cell=us")).at("/now")).isEqualTo("2021-03-01T12:00:00.001Z");
+        await(() -> agent.get("/v1/queries?state=refused&from=2021-03-01").status() == 200);
+        await(() -> {
+            agent.get("/v1/activity");
+            return us.held.stream()
+                    .anyMatch(asked -> ((Request.ReadActivity) asked.request())
+                            .from()
+                            .toString()
+                            .startsWith("2021-02-28T12"));
+        });
+    }
+
+    @Test
     void refusalsThatAreNoLongerKeptAreNotCalledNone() throws Exception {
         start(FIRST);
         assertThat(agent.get("/v1/queries?state=refused&from=2020-01-01").at("/field"))
                 .isEqualTo("from");
         assertThat(agent.get("/v1/queries?state=refused&to=%2B999999999-01-01").at("/field"))
                 .isEqualTo("to");
+    }
+
+    private void startToChange() throws Exception {
+        start(FIRST, eu, us, ap);
+        eu.holds = request -> request instanceof Request.Amend || request instanceof Request.Assign;
+    }
+
+    private Socket sendBare(String path, String body) throws IOException {
+        URI node = URI.create(nodes.url("iad"));
+        Socket caller = new Socket(node.getHost(), node.getPort());
+        caller.getOutputStream()
+                .write("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s"
+                        .formatted(path, node.getAuthority(), body.length(), body)
+                        .getBytes(UTF_8));
+        return caller;
     }
 
     private void start(ClusterConfig founding, ScriptedReplica... leaders) throws IOException {
@@ -220,5 +323,9 @@ class TopologyTest {
 
     private static Answer synced(ClusterConfig config) {
         return new Answer.Synced(1, config, List.of());
+    }
+
+    private boolean hasRefusedAChange() {
+        return agent.get("/metrics").text().matches("(?s).*path=\"/v1/(topology|cells)[^\"]*\",status=\"(408|503)\".*");
     }
 }

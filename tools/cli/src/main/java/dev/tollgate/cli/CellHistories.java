@@ -8,13 +8,19 @@ import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the histories of a running cluster's cells. */
 record CellHistories(TollgateClient client, List<String> leftOut, Terminal messages) {
     private static final int PAGE = 5000;
+
+    /** A leader of release 0.4.0 gives no date. */
+    record Dated(@Nullable Instant now) {}
 
     void forEachCell(Consumer<CellView> read) {
         forEachCell(cell -> {}, read);
@@ -42,13 +48,29 @@ record CellHistories(TollgateClient client, List<String> leftOut, Terminal messa
         }
     }
 
+    /** The latest date of any cell that answers. This machine's own may be wrong. */
+    Instant now() {
+        return await(client.capacity()).cells().stream()
+                .filter(cell -> cell.reachable() && !cell.fenced() && !leftOut.contains(cell.name()))
+                .map(cell -> await(client.request(
+                                "GET",
+                                "/v1/events?limit=1&after=" + cell.seq() + "&cell=" + cell.name(),
+                                null,
+                                Dated.class))
+                        .now())
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder())
+                .orElseGet(Instant::now);
+    }
+
     /** The last event before that time, or 0. It is found by halving, so a clock that was set back blurs the edge. */
     long lastSeqBefore(CellView cell, Instant time) {
         long before = 0;
         for (long notBefore = cell.reachable() ? cell.seq() + 1 : Long.MAX_VALUE >> 16; notBefore - before > 1; ) {
             long middle = (before + notBefore) >>> 1;
             List<Event> found = await(client.events(cell.name(), middle - 1, 1));
-            if (!found.isEmpty() && found.get(0).time().isBefore(time)) {
+            if (!found.isEmpty()
+                    && (!found.get(0).hasAgreedDate() || found.get(0).time().isBefore(time))) {
                 before = middle;
             } else {
                 notBefore = middle;

@@ -38,12 +38,14 @@ final class HistoryCommand extends ClientCommand {
 
     /** Returns the number of queries. */
     static long write(TollgateClient client, TimeRange range, Path trace, Terminal messages) throws IOException {
-        Instant start = range.start(range.end().minus(Duration.ofDays(1)));
+        range.check();
         CellHistories cells = new CellHistories(client, range.leftOut, messages);
+        Instant end = range.end(cells.now());
+        Instant start = range.start(end.minus(Duration.ofDays(1)), end);
         try (HistoryImport all = new HistoryImport(OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
             cells.forEachCell(cell -> {
-                cells.read(cell, cells.lastSeqBefore(cell, start), cells.lastSeqBefore(cell, range.end()), all::add);
-                all.endHistory(range.end());
+                cells.read(cell, cells.lastSeqBefore(cell, start), cells.lastSeqBefore(cell, end), all::add);
+                all.endHistory(end);
             });
             if (all.queries() == 0) {
                 throw new InvalidInputException("--from", "No query was decided since " + start + ". Start earlier.");

@@ -24,18 +24,21 @@ final class TimeRange {
     @Option(names = "--without-cell", paramLabel = "NAME", description = "Leaves out a lost cell's queries.")
     List<String> leftOut = new ArrayList<>();
 
-    private final Instant now = Instant.now();
+    /** Finds the mistakes that need no cluster. */
+    void check() {
+        start(Instant.MIN, end(Instant.MAX));
+    }
 
-    Instant start(Instant ifAbsent) {
+    Instant start(Instant ifAbsent, Instant end) {
         Instant start = from == null ? ifAbsent : time("--from", from);
-        if (!start.isBefore(end())) {
+        if (!start.isBefore(end)) {
             throw new InvalidInputException(
-                    "", "The range from " + start + " to " + end() + " is empty. Start it earlier.");
+                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
         }
         return start;
     }
 
-    Instant end() {
+    Instant end(Instant now) {
         return to == null || time("--to", to).isAfter(now) ? now : time("--to", to);
     }
 

@@ -61,22 +61,20 @@ final class UsageCommand extends ClientCommand {
             csv = file.toString().endsWith(".csv");
             json = file.toString().endsWith(".json");
         }
-        Instant start = range.start(Instant.EPOCH);
-        Instant end = range.end();
-        if (!start.isBefore(end)) {
-            throw new InvalidInputException(
-                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
-        }
+        range.check();
+        Instant start;
+        Instant end;
         Usage usage = new Usage();
         try (TollgateClient client = connect()) {
+            CellHistories cells = new CellHistories(client, range.leftOut, err());
+            end = range.end(cells.now());
+            start = range.start(Instant.EPOCH, end);
             String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
             String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups + "&limit=" + PAGE_ROWS + "&cell=";
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
-            new CellHistories(client, range.leftOut, err())
-                    .forEachCell(
-                            cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
-                            cell -> addPages(
-                                    client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
+            cells.forEachCell(
+                    cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
+                    cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
         }
         String text = text(usage, start, end);
         if (file == null) {

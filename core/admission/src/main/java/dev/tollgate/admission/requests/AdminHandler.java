@@ -218,7 +218,11 @@ public final class AdminHandler {
     }
 
     private Answer synced() {
-        return new Answer.Synced(states.ledger().lastSeq(), states.estate().charter(), fencedCells());
+        return new Answer.Synced(
+                states.ledger().lastSeq(),
+                states.estate().charter(),
+                fencedCells(),
+                context.calendar().dateMs());
     }
 
     public CellReport cellReport() {

@@ -138,7 +138,9 @@ public final class Activity implements History {
     private synchronized void count(Event event) {
         lastSeq = event.seq();
         long nowMs = event.time().toEpochMilli();
-        moveTo(nowMs);
+        if (event.hasAgreedDate()) {
+            moveTo(nowMs);
+        }
         if (event instanceof Event.Admit admit) {
             Running query = running(admit.query(), admit.decision(), lastSeq, nowMs);
             TenantDay day = dayOf(query);

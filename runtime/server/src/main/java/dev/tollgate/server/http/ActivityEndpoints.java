@@ -66,10 +66,6 @@ final class ActivityEndpoints {
             throw new InvalidInputException(
                     "reason", "goes with the states 'waiting' and 'refused'. Give one of them.");
         }
-        if (filter.state() == QueryList.State.REFUSED) {
-            checkKept("from", filter.from());
-            checkKept("to", filter.to());
-        }
         int limit = (int) Math.min(exchange.count("limit", Limits.DEFAULT_PAGE_QUERIES), Limits.PAGE_QUERIES);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0. Give 1 or more.");
@@ -84,13 +80,27 @@ final class ActivityEndpoints {
                     Answer.Listed.class,
                     (pages, missing) -> page.merge(pages, filter.state() == QueryList.State.REFUSED, limit, missing));
         };
-        exchange.respondWith(siteChecked(filter).thenCompose(known -> cluster.withEveryCell(listing)), Response::json);
+        exchange.respondWith(
+                rangeChecked(filter)
+                        .thenCompose(kept -> siteChecked(filter))
+                        .thenCompose(known -> cluster.withEveryCell(listing)),
+                Response::json);
+    }
+
+    private CompletableFuture<Void> rangeChecked(QueryFilter filter) {
+        if (filter.state() != QueryList.State.REFUSED || (filter.from() == null && filter.to() == null)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return cluster.now().thenAccept(now -> {
+            checkKept("from", filter.from(), now);
+            checkKept("to", filter.to(), now);
+        });
     }
 
     /** An empty list would say that nothing was refused then. */
-    private static void checkKept(String field, @Nullable Instant time) {
+    private static void checkKept(String field, @Nullable Instant time, Instant now) {
         Instant first = Instant.ofEpochMilli(
-                (System.currentTimeMillis() / ActivityView.SLOT_MS - ActivityView.SLOTS) * ActivityView.SLOT_MS);
+                (now.toEpochMilli() / ActivityView.SLOT_MS - ActivityView.SLOTS) * ActivityView.SLOT_MS);
         if (time != null && time.isBefore(first)) {
             throw new InvalidInputException(
                     field,
@@ -133,7 +143,13 @@ final class ActivityEndpoints {
     }
 
     private CompletableFuture<byte[]> day(@Nullable String tenant, boolean withTenants, Deadline deadline) {
-        long present = System.currentTimeMillis() / ActivityView.SLOT_MS;
+        long allowedMs = deadline.remainingMs();
+        return cluster.now().thenCompose(now -> dayUntil(now, tenant, withTenants, Deadline.after(allowedMs)));
+    }
+
+    private CompletableFuture<byte[]> dayUntil(
+            Instant now, @Nullable String tenant, boolean withTenants, Deadline deadline) {
+        long present = now.toEpochMilli() / ActivityView.SLOT_MS;
         Instant from = Instant.ofEpochMilli((present - ActivityView.SLOTS + 1) * ActivityView.SLOT_MS);
         return cluster.withEveryCell(() -> askCells(
                 deadline,

@@ -1,5 +1,6 @@
 package dev.tollgate.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,5 +28,20 @@ record BaseVersion(String field, @Nullable Long version) {
             throw new HttpRefusal(
                     409, field, "is " + version + ", but version " + inForce + " is in force. Read it, and edit that.");
         }
+    }
+
+    /**
+     * Call it after reading the version in force, and before changing that. A change that states no version takes that one
+     * as its base, which is right only if its caller was still waiting. One that has left may have made later changes.
+     */
+    CompletableFuture<Void> confirm(HttpExchange exchange) {
+        if (version != null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return exchange.visit().isStillAwaited().thenAccept(awaited -> {
+            if (!awaited) {
+                throw new HttpRefusal(408, "", "The caller has left, so nothing was changed.");
+            }
+        });
     }
 }

@@ -14,6 +14,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.SavedTopology;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
+import dev.tollgate.server.routing.CellDate;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.routing.Envelope;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +38,11 @@ final class EstateEndpoints {
     static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("topology-parser", true));
 
     private final ClusterRouter cluster;
+    private final FenceGuard fenceGuard;
 
     EstateEndpoints(ClusterRouter cluster) {
         this.cluster = cluster;
+        fenceGuard = new FenceGuard(cluster);
     }
 
     List<Endpoint> endpoints() {
@@ -65,16 +69,15 @@ final class EstateEndpoints {
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0, which would look like the end. Give 1 or more.");
         }
-        read(exchange, new Envelope.EventRange(exchange.count("after", 0), (int) Math.min(limit, Limits.PAGE_EVENTS)));
+        var range = new Envelope.EventRange(exchange.count("after", 0), (int) Math.min(limit, Limits.PAGE_EVENTS));
+        Deadline deadline = exchange.deadline();
+        respondFromCell(exchange, cell -> read(cell, range, deadline));
     }
 
     private void usage(HttpExchange exchange) {
 
         Instant from = time(exchange, "from", Instant.EPOCH);
-        Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
-        if (!from.isBefore(to)) {
-            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
-        }
+        Instant to = checkAfter(from, time(exchange, "to", Instant.MAX));
         List<Grouping> by = Stream.of(
                         requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
                 .map(Grouping::named)
@@ -86,8 +89,26 @@ final class EstateEndpoints {
         }
         String cursor = exchange.text("cursor");
         boolean paged = cursor != null || exchange.text("limit") != null;
-        var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
-        read(exchange, range);
+        Deadline deadline = exchange.deadline();
+        respondFromCell(
+                exchange,
+                cell -> read(cell, new Envelope.EventRange(0, 0), deadline).thenCompose(dated -> {
+                    if (!(dated.answer() instanceof Answer.Synced synced)) {
+                        return CompletableFuture.completedFuture(dated);
+                    }
+                    Instant end = checkAfter(from, Collections.min(List.of(to, CellDate.after(synced))));
+                    return read(
+                            cell,
+                            new Envelope.EventRange(0, 0, new UsageRange(from, end, by, paged ? limit : 0, cursor)),
+                            deadline);
+                }));
+    }
+
+    private static Instant checkAfter(Instant from, Instant to) {
+        if (!from.isBefore(to)) {
+            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
+        }
+        return to;
     }
 
     /** A name that this node has not heard of may be a new cell's. */
@@ -113,14 +134,15 @@ final class EstateEndpoints {
         }
     }
 
-    private void read(HttpExchange exchange, Envelope.EventRange range) {
-        Deadline deadline = exchange.deadline();
+    private CompletableFuture<Envelope.Reply> read(int cell, Envelope.EventRange range, Deadline deadline) {
+        CompletableFuture<Envelope.Reply> read = new CompletableFuture<>();
+        cluster.readEvents(cell, range, deadline, read::complete);
+        return read;
+    }
+
+    private void respondFromCell(HttpExchange exchange, Function<Integer, CompletableFuture<Envelope.Reply>> reading) {
         exchange.respondWith(
-                cell(exchange.text("cell")).thenCompose(cell -> {
-                    CompletableFuture<Envelope.Reply> read = new CompletableFuture<>();
-                    cluster.readEvents(cell, range, deadline, read::complete);
-                    return read;
-                }),
+                cell(exchange.text("cell")).thenCompose(reading),
                 reply -> reply.page() == null ? Response.of(reply.answer()) : Response.json(reply.page()));
     }
 
@@ -139,6 +161,8 @@ final class EstateEndpoints {
         exchange.respondWith(
                 CompletableFuture.supplyAsync(() -> Edit.parse(body, inQuery), PARSER)
                         .thenCompose(edit -> cluster.askFirstCell(new Request.Sync(), deadline)
+                                .thenCompose(
+                                        before -> edit.base.confirm(exchange).thenApply(awaited -> before))
                                 .thenComposeAsync(before -> amend(before, edit.topology, edit.base, deadline), PARSER)),
                 response -> response);
     }
@@ -194,7 +218,9 @@ final class EstateEndpoints {
         String name = exchange.variable();
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
-                cell(name).thenCompose(known -> cluster.askAnyCell(new Request.Fence(name), name, deadline)),
+                cell(name)
+                        .thenCompose(known -> fenceGuard.check(name))
+                        .thenCompose(allowed -> cluster.askAnyCell(new Request.Fence(name), name, deadline)),
                 Response::of);
     }
 

@@ -10,6 +10,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.replica.SharedRound;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -324,6 +325,20 @@ public final class ClusterRouter {
     /** A sync of the cell of this node's site. */
     public CompletableFuture<Answer> syncNearest() {
         return sync(nearestCell());
+    }
+
+    /** By the first cell that answers. If none does, no report has anything to show, and it is this machine's. */
+    public CompletableFuture<Instant> now() {
+        CompletableFuture<Instant> now = new CompletableFuture<>();
+        var unused = CompletableFuture.allOf(standingCells()
+                        .mapToObj(cell -> sync(cell).thenAccept(answer -> {
+                            if (answer instanceof Answer.Synced synced) {
+                                now.complete(CellDate.after(synced));
+                            }
+                        }))
+                        .toArray(CompletableFuture[]::new))
+                .whenComplete((all, fault) -> now.complete(Instant.now()));
+        return now;
     }
 
     /** An estate that knows all the report's resources, unless its cell cannot be asked. */

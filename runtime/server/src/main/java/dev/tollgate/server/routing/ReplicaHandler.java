@@ -12,6 +12,7 @@ import dev.tollgate.replica.ReadingDesk;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.usage.UsageRange;
 import io.vertx.core.buffer.Buffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -131,8 +132,8 @@ final class ReplicaHandler {
             if (answer instanceof Answer.Unavailable unavailable) {
                 back.send(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
                 correct(back);
-            } else if (ask.events() != null && answer instanceof Answer.Synced) {
-                readPage(ask, ask.events(), answer, back);
+            } else if (ask.events() != null && answer instanceof Answer.Synced synced) {
+                readPage(ask, ask.events(), synced, back);
             } else {
                 reply(ask, answer, null, back);
             }
@@ -147,11 +148,11 @@ final class ReplicaHandler {
         }
     }
 
-    private void readPage(Envelope.Ask ask, Envelope.EventRange range, Answer synced, WayBack back) {
+    private void readPage(Envelope.Ask ask, Envelope.EventRange range, Answer.Synced synced, WayBack back) {
         UsageRange sums = range.usage();
         Consumer<Answer> refuse = answer -> reply(ask, answer, null, back);
         if (sums == null) {
-            pages.read(() -> reply(ask, synced, page(range), back), refuse);
+            pages.read(() -> reply(ask, synced, page(range, CellDate.after(synced)), back), refuse);
         } else {
             usage.read(
                     () -> {
@@ -162,8 +163,8 @@ final class ReplicaHandler {
         }
     }
 
-    private byte[] page(Envelope.EventRange range) {
-        Buffer page = Buffer.buffer("{\"events\":[");
+    private byte[] page(Envelope.EventRange range, Instant now) {
+        Buffer page = Buffer.buffer("{\"now\":\"" + now + "\",\"events\":[");
         int count = 0;
         for (List<Event> events = replica.events(range.after(), range.limit());
                 !events.isEmpty();

@@ -130,7 +130,7 @@ public final class UsageIndex implements AutoCloseable {
             long after = meter.mark().seq();
             List<Event> page = history.read(after, (int) Math.min(PAGE_EVENTS, lastSeq - after));
             for (Event event : page) {
-                if (event.time().toEpochMilli() >= timeMs) {
+                if (event.hasAgreedDate() && event.time().toEpochMilli() >= timeMs) {
                     return false;
                 }
                 meter.add(event);
@@ -186,8 +186,12 @@ public final class UsageIndex implements AutoCloseable {
         return history.read(seq - 1, 1);
     }
 
+    /** Release 0.4.0 went by the first event's date, so its blocks must not match if that was ahead. */
     private int eventHash(long seq) {
-        return Arrays.hashCode(Binary.encode(event(seq)));
+        List<Event> second = event(2);
+        boolean foundedAhead = !second.isEmpty()
+                && event(1).get(0).time().isAfter(second.get(0).time());
+        return Arrays.hashCode(Binary.encode(event(seq))) + (foundedAhead ? 1 : 0);
     }
 
     /** Events have whole milliseconds. */

@@ -115,6 +115,24 @@ class UsageIndexTest {
     }
 
     @Test
+    void aFoundingOnAWrongDateChangesNoReport() {
+        UsageRange middle = range(1000, 2000, 0, null);
+        List<UsageRow> right;
+        try (UsageIndex index = index()) {
+            right = index.page(middle, AMPLE).rows();
+        }
+        history.set(0, new Event.Amend(1, at(400 * 86_400), ((Event.Amend) history.get(0)).charter()));
+        eventsRead = 0;
+
+        try (UsageIndex index = index()) {
+            assertThat(index.page(middle, AMPLE).rows()).isNotEmpty().isEqualTo(right);
+        }
+        assertThat(eventsRead)
+                .as("blocks that may have gone by that date are made again")
+                .isGreaterThan(1000);
+    }
+
+    @Test
     void anIndexThatIsFarBehindSaysSoAndGoesOn() {
         try (UsageIndex index = index()) {
             assertThat(index.page(range(0, 5000, 0, null), Duration.ZERO)).isNull();
@@ -175,7 +193,9 @@ class UsageIndexTest {
     /** In one stretch, with no blocks. */
     private Map<Account.Key, Account> accountsAt(int seconds) {
         Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
-        history.stream().takeWhile(event -> event.time().isBefore(at(seconds))).forEach(meter::add);
+        history.stream()
+                .takeWhile(event -> event.seq() == 1 || event.time().isBefore(at(seconds)))
+                .forEach(meter::add);
         return meter.accounts();
     }
 

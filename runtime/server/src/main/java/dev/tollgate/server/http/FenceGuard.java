@@ -1,0 +1,61 @@
+package dev.tollgate.server.http;
+
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.server.routing.ClusterRouter;
+import dev.tollgate.transport.Monotonic;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds a fence back while other cells are silent too. The leader that logs a fence refuses it if any cell that it hears
+ * still hears the victim, but a silent cell's word is missing, and the side that asks may be the one that is cut off.
+ */
+final class FenceGuard {
+    private static final Duration WORD_LASTS = Duration.ofMinutes(10);
+
+    private final ClusterRouter cluster;
+
+    /** By cell, when the operator last asked this node to fence it. */
+    private final Map<String, Long> calledLostAtMs = new HashMap<>();
+
+    FenceGuard(ClusterRouter cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Fails unless each other cell answers, is fenced, or has been called lost too. */
+    CompletableFuture<Void> check(String cell) {
+        return cluster.versions(Set.of(cell)).thenAccept(others -> check(cell, others));
+    }
+
+    private synchronized void check(String cell, Map<String, OptionalLong> others) {
+        if (cluster.fencedCells().contains(cell)) {
+            return;
+        }
+        long nowMs = Monotonic.millis();
+        calledLostAtMs.values().removeIf(atMs -> nowMs - atMs > WORD_LASTS.toMillis());
+        calledLostAtMs
+                .keySet()
+                .removeIf(other ->
+                        others.getOrDefault(other, OptionalLong.empty()).isPresent());
+        List<String> unexplained = others.keySet().stream()
+                .filter(other -> others.get(other).isEmpty())
+                .filter(other -> !calledLostAtMs.containsKey(other)
+                        && !cluster.fencedCells().contains(other))
+                .toList();
+        if (!unexplained.isEmpty()) {
+            calledLostAtMs.put(cell, nowMs);
+            throw new InvalidInputException(
+                    "cell",
+                    "is not fenced, since these do not answer either, and may still hear it: "
+                            + String.join(", ", unexplained)
+                            + ". This node may be the one that is cut off. If they have stopped for good too, fence each of"
+                            + " them through this node within " + WORD_LASTS.toMinutes()
+                            + " minutes, and then this one again.");
+        }
+    }
+}
