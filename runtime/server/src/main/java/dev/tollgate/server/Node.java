@@ -167,7 +167,7 @@ public final class Node implements AutoCloseable {
             @Nullable SiteHealth health)
             throws IOException {
         if (health != null) {
-            switchboard.serveAsAgent(health::healthyMillicores);
+            switchboard.serveAsAgent(health::count);
             return null;
         }
         if (config.role() != NodeConfig.Role.REPLICA || config.cell() == null) {

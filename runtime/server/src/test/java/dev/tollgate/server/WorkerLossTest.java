@@ -12,7 +12,7 @@ import dev.tollgate.worker.Note;
 import dev.tollgate.worker.SiteHealth;
 import io.vertx.core.Context;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class WorkerLossTest {
-    private static final OptionalLong WHOLE = OptionalLong.of(Long.MAX_VALUE);
+    private static final Optional<SiteHealth.Count> WHOLE = Optional.of(SiteHealth.Count.WHOLE);
 
     @Test
     @Timeout(30)
@@ -38,7 +38,7 @@ class WorkerLossTest {
                 NodeConfig.Listen unused = new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", null);
                 health.follow(new NodeConfig(
                         "agent", Role.AGENT, "a", "c", null, unused, Nodes.TWO_CELLS, List.of(peer), null));
-                while (!health.healthyMillicores().equals(WHOLE)) {
+                while (!health.count().equals(WHOLE)) {
                     Thread.sleep(10);
                 }
                 Set<Context> loops = Stream.generate(agent::next).limit(100).collect(Collectors.toSet());
@@ -49,7 +49,7 @@ class WorkerLossTest {
                 }));
                 held.await();
             }
-            OptionalLong counted = health.healthyMillicores();
+            Optional<SiteHealth.Count> counted = health.count();
             goOn.complete(true);
             assertThat(counted).isNotEqualTo(WHOLE);
         }

@@ -4,8 +4,8 @@ import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Vertx;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.OptionalLong;
-import java.util.function.LongConsumer;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -20,20 +20,20 @@ public final class HeldProbes {
 
     private static final int MOST_HELD = 10_000;
 
-    private record Held(LongConsumer answer, long sinceMs) {}
+    private record Held(Consumer<SiteHealth.Count> answer, long sinceMs) {}
 
     private final Vertx vertx;
-    private final Supplier<OptionalLong> healthyMillicores;
+    private final Supplier<Optional<SiteHealth.Count>> health;
     private final Deque<Held> held = new ArrayDeque<>();
     private boolean retryDue;
 
-    public HeldProbes(Vertx vertx, Supplier<OptionalLong> healthyMillicores) {
+    public HeldProbes(Vertx vertx, Supplier<Optional<SiteHealth.Count>> health) {
         this.vertx = vertx;
-        this.healthyMillicores = healthyMillicores;
+        this.health = health;
     }
 
     /** Gives {@code answer} a count that was taken after this call, or never calls it. */
-    public synchronized void answer(LongConsumer answer) {
+    public synchronized void answer(Consumer<SiteHealth.Count> answer) {
         held.add(new Held(answer, Monotonic.millis()));
         answerAll();
     }
@@ -44,9 +44,9 @@ public final class HeldProbes {
     }
 
     private void answerAll() {
-        OptionalLong healthy = healthyMillicores.get();
+        Optional<SiteHealth.Count> healthy = health.get();
         while (healthy.isPresent() && !held.isEmpty()) {
-            held.remove().answer.accept(healthy.getAsLong());
+            held.remove().answer.accept(healthy.get());
         }
         long staleMs = Monotonic.millis() - LONGEST_HOLD_MS;
         while (!held.isEmpty() && (held.size() > MOST_HELD || held.element().sinceMs < staleMs)) {

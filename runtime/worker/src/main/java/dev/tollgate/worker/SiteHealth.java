@@ -2,6 +2,7 @@ package dev.tollgate.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.model.LiveWorkers;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Site;
 import dev.tollgate.transport.Connection;
@@ -15,15 +16,26 @@ import dev.tollgate.transport.SocketPoll;
 import dev.tollgate.transport.SocketPoll.State;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's count of its site's healthy cores. It calls the roll of the workers, and any thread may ask it. */
 public final class SiteHealth implements AutoCloseable {
+    /**
+     * What an agent tells of its site.
+     *
+     * @param millicores by this node's topology, for a leader of release 0.4.0
+     * @param workers null if none is lost
+     */
+    public record Count(long millicores, @Nullable LiveWorkers workers) {
+        public static final Count WHOLE = new Count(Long.MAX_VALUE, null);
+    }
+
     private static final long ROLL_CALL_MS = 250;
     private static final long FRESH_MS = 1500;
     /** Shorter, so that a paused worker is known to be lost by the time that its last heartbeat is stale. */
@@ -85,32 +97,34 @@ public final class SiteHealth implements AutoCloseable {
     }
 
     /**
-     * {@link Long#MAX_VALUE} if no worker is lost. It reflects every closed connection that this machine's kernel has
+     * It reflects every closed connection that this machine's kernel has
      * seen, however late the event loops are. Empty while the agent cannot tell: just after its own start or pause, and
      * while something from a worker is unread. Silence then delays a query, where a guess would admit it or refuse it
      * for good.
      */
-    public synchronized OptionalLong healthyMillicores() {
+    public synchronized Optional<Count> count() {
         long now = Monotonic.millis();
         sockets.poll();
-        long healthy = 0;
-        boolean whole = true;
+        List<Integer> lost = new ArrayList<>(0);
         int rank = 0;
         for (Watch watch : byAddress.values()) {
             State state = watch.heardOn == null ? State.CLOSED : sockets.stateOf(watch.heardOn);
             boolean fresh = watch.heardAtMs > now - FRESH_MS;
-            if (fresh && state == State.OPEN) {
-                healthy += share(rank);
-            } else if (fresh && state == State.UNREAD) {
-                return OptionalLong.empty();
-            } else if (watch.closed() || watch.unansweredSinceMs <= now - PATIENCE_MS) {
-                whole = false;
-            } else {
-                return OptionalLong.empty();
+            if (!fresh || state != State.OPEN) {
+                boolean gone = watch.closed() || watch.unansweredSinceMs <= now - PATIENCE_MS;
+                if (!gone || (fresh && state == State.UNREAD)) {
+                    return Optional.empty();
+                }
+                lost.add(rank);
             }
             rank++;
         }
-        return OptionalLong.of(whole ? Long.MAX_VALUE : healthy);
+        if (lost.isEmpty()) {
+            return Optional.of(Count.WHOLE);
+        }
+        LiveWorkers workers = new LiveWorkers(rank, lost);
+        Site known = site.get();
+        return Optional.of(new Count(known == null ? 0 : workers.millicoresAt(known), workers));
     }
 
     @Override
@@ -147,10 +161,8 @@ public final class SiteHealth implements AutoCloseable {
         }
     }
 
-    /** Whole servers, dealt out in turn. */
     private long share(int rank) {
         Site known = site.get();
-        int workers = byAddress.size();
-        return known == null ? 0 : 1000L * known.coresPerServer() * ((known.servers() + workers - 1 - rank) / workers);
+        return known == null ? 0 : LiveWorkers.millicoresOf(rank, byAddress.size(), known);
     }
 }

@@ -2,7 +2,9 @@ package dev.tollgate.admission.liveness;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.ClockReading;
+import dev.tollgate.model.LiveWorkers;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a site does with a probe. It keeps no state, and only reads its clock. */
 public final class Agent {
@@ -28,10 +30,15 @@ public final class Agent {
     }
 
     public void receive(Message message, long healthyMillicores) {
+        receive(message, healthyMillicores, null);
+    }
+
+    public void receive(Message message, long healthyMillicores, @Nullable LiveWorkers workers) {
         if (message instanceof Message.Probe probe) {
             network.sendToNode(
                     probe.replyTo(),
-                    new Message.Echo(probe.epoch(), probe.nonce(), site, site, healthyMillicores, clock.get()));
+                    new Message.Echo(
+                            probe.epoch(), probe.nonce(), site, site, healthyMillicores, clock.get(), workers));
             Message.Crossing crossing = new Message.Crossing(probe.replyTo(), probe.epoch(), probe.nonce(), site);
             probe.neighbours().forEach(neighbour -> network.sendAcrossLink(neighbour, crossing));
         } else if (message instanceof Message.Crossing crossing) {

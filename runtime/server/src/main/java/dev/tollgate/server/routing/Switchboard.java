@@ -21,11 +21,12 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.worker.HeldProbes;
+import dev.tollgate.worker.SiteHealth;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -139,12 +140,12 @@ public final class Switchboard implements Agent.Network {
     }
 
     /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
-    public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
-        HeldProbes probes = new HeldProbes(loops.vertx(), healthyMillicores);
+    public void serveAsAgent(Supplier<Optional<SiteHealth.Count>> health) {
+        HeldProbes probes = new HeldProbes(loops.vertx(), health);
         long run = new SecureRandom().nextLong();
         Agent siteAgent = new Agent(
                 config.site(), this, () -> new ClockReading(run, Monotonic.micros(), System.currentTimeMillis()));
-        agent = message -> probes.answer(healthy -> siteAgent.receive(message, healthy));
+        agent = message -> probes.answer(count -> siteAgent.receive(message, count.millicores(), count.workers()));
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {

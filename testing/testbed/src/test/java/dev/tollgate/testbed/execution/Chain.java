@@ -16,7 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +52,7 @@ final class Chain {
                     new SiteHealth(loops, tls, () -> TOPOLOGY.sites().get(2));
             health.follow(agent);
             Assertions.assertThat(Poll.until(
-                            Duration.ofSeconds(30),
-                            () -> health.healthyMillicores().equals(OptionalLong.of(Long.MAX_VALUE))))
+                            Duration.ofSeconds(30), () -> health.count().equals(Optional.of(SiteHealth.Count.WHOLE))))
                     .isTrue();
         }
     }
