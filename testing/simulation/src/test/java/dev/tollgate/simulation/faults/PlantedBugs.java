@@ -52,7 +52,7 @@ final class PlantedBugs {
         };
     }
 
-    /** The ledger's date runs a month ahead every second, so it soon forgets each bill. */
+    /** The ledger's date is months ahead at each proof, so it soon forgets each bill. */
     static Tampering forgettingBills() {
         return inEntries(entry -> {
             if (!(entry instanceof Entry.DateProven proven)) {
