@@ -42,6 +42,7 @@ public record ClusterConfig(
 
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
         topology.checkBlankTenants();
+        topology.checkPatterns(List.of());
         return new ClusterConfig(
                 1,
                 topology,

@@ -53,6 +53,19 @@ public record Topology(
         }
     }
 
+    /** A limit for such a name would bind none of the tenants that it seems to cover. Those in force may stay. */
+    void checkPatterns(List<TenantLimit> inForce) {
+        Set<String> allowed = inForce.stream().map(TenantLimit::name).collect(Collectors.toSet());
+        for (int i = 0; i < tenants.size(); i++) {
+            String name = tenants.get(i).name();
+            if (name.contains("*") && name.length() > 1 && !allowed.contains(name)) {
+                throw new InvalidInputException(
+                        "tenants[" + i + "].name",
+                        "looks like a pattern, and would match only itself. List each tenant, or use * alone for all that are not listed.");
+            }
+        }
+    }
+
     private static void checkLinks(List<Site> sites, List<Link> links) {
         Set<String> names = sites.stream().map(Site::name).collect(Collectors.toSet());
         Set<Set<String>> joined = new HashSet<>();

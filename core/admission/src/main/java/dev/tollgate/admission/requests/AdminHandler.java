@@ -84,7 +84,7 @@ public final class AdminHandler {
             }
             next = amendment().edit(topology);
         } catch (InvalidInputException fault) {
-            reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
+            context.proposals().refuse(new Answer.Invalid(fault.field(), fault.problem()), reply);
             return;
         }
         if (!mayAmend()) {
@@ -105,7 +105,7 @@ public final class AdminHandler {
         try {
             next = amendment().assign(cell, assignment);
         } catch (InvalidInputException fault) {
-            reply.accept(new Answer.Invalid(fault.field(), fault.problem()));
+            context.proposals().refuse(new Answer.Invalid(fault.field(), fault.problem()), reply);
             return;
         }
         ClusterConfig config = states.estate().charter();

@@ -70,6 +70,11 @@ public final class Proposals {
         listeners.addAll(later);
     }
 
+    /** A caller takes a refusal of its input as final, so the leader first shows that it still leads, and is not behind. */
+    public void refuse(Answer.Invalid refusal, Consumer<Answer> reply) {
+        add(new Entry.Barrier(), reply, outcome -> refusal);
+    }
+
     /** Proposes an entry for a caller, who is told to try again if the leader resigns first. */
     public void add(Entry entry, Consumer<Answer> reply, Function<Outcome, Answer> answer) {
         add(entry, new Listener() {
