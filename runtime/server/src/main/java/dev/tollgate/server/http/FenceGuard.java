@@ -43,7 +43,7 @@ final class FenceGuard {
                 .removeIf(other ->
                         others.getOrDefault(other, OptionalLong.empty()).isPresent());
         List<String> unexplained = others.keySet().stream()
-                .filter(other -> others.get(other).isEmpty())
+                .filter(other -> OptionalLong.empty().equals(others.get(other)))
                 .filter(other -> !calledLostAtMs.containsKey(other)
                         && !cluster.fencedCells().contains(other))
                 .toList();
