@@ -18,7 +18,7 @@ public final class JsonList {
 
     /** Stops at the first entry past {@code limit}, so the caller can tell that there were too many. */
     public static List<byte[]> split(byte[] json, String field, int limit) {
-        try (JsonParser parser = SYNTAX_ONLY.createParser(json)) {
+        try (JsonParser parser = SYNTAX_ONLY.createParser(withoutSurrogates(json))) {
             if (parser.nextToken() != JsonToken.START_OBJECT
                     || !field.equals(parser.nextFieldName())
                     || parser.nextToken() != JsonToken.START_ARRAY
@@ -38,6 +38,18 @@ public final class JsonList {
         } catch (IOException fault) {
             throw wrongForm(field);
         }
+    }
+
+    /** Jackson refuses half a pair even in a field name that it skips. Here such an escape becomes another of its length. */
+    private static byte[] withoutSurrogates(byte[] json) {
+        byte[] masked = json;
+        for (int at = 2; at < json.length; at++) {
+            if (json[at - 2] == '\\' && json[at - 1] == 'u' && (json[at] == 'd' || json[at] == 'D')) {
+                masked = masked == json ? json.clone() : masked;
+                masked[at] = '0';
+            }
+        }
+        return masked;
     }
 
     private static byte[] entry(JsonParser parser, byte[] json) throws IOException {

@@ -78,6 +78,14 @@ class UserInputTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"\\ud800x", "\\uDC00", "x\\ud83d", "\\ud83d\\ude00", "\\\\udder"})
+    void noEscapeInOneEntrysFieldNameFailsTheList(String name) {
+        String entry = "{\"" + name + "\": 1}";
+        assertThat(JsonList.split(("{\"ops\": [" + entry + ", {}]}").getBytes(UTF_8), "ops", 5))
+                .containsExactly(entry.getBytes(UTF_8), "{}".getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"max_usd", "value", "lease_s", "single_site"})
     void aBlankIsNotAMissingValue(String field) {
         for (String blank : List.of("", " ")) {

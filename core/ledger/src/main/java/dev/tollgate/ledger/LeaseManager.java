@@ -99,7 +99,7 @@ final class LeaseManager {
         if (old != null && accounts.estate().has(Capability.KEPT_REPLACEMENTS)) {
             accounts.reserve(claims);
             Snapshot.ReplacedLease kept =
-                    new Snapshot.ReplacedLease(old.stored(), next.id(), 0, holderNames(old, next));
+                    Snapshot.ReplacedLease.sharingNames(old.stored(), next.id(), 0, holderNames(old, next), null);
             replaced.add(kept, claims);
             newlyReplaced.add(kept);
             release(old, Lease.State.COMPLETED, null);
@@ -113,8 +113,15 @@ final class LeaseManager {
 
     /** The clients give each query of a line a name of its own. */
     private @Nullable List<String> holderNames(Leases.Held old, Query next) {
-        String name = levelTwo.isInForce() || old.resumption != null ? null : submitterOf(old);
-        return name == null ? null : List.of(name, next.labels().getOrDefault(Holder.LABEL, name));
+        if (levelTwo.isInForce() || old.resumption != null) {
+            return null;
+        }
+        String name = submitterOf(old);
+        String nextName = next.labels().get(Holder.LABEL);
+        if (name != null) {
+            return List.of(name, requireNonNullElse(nextName, name));
+        }
+        return nextName != null && accounts.estate().has(Capability.KNOWN_HOLDERS) ? List.of(nextName) : null;
     }
 
     private @Nullable String submitterOf(Leases.Held held) {
@@ -134,7 +141,11 @@ final class LeaseManager {
         Leases.Held held = live(id);
         if (held != null && !accounts.shutOut()) {
             leases.renew(held);
-            shares.tryToRest(held, Claims.NONE);
+            if (accounts.estate().has(Capability.SHARES_BY_LINE)) {
+                replaced.tryToRestOnShares(held);
+            } else {
+                shares.tryToRest(held, Claims.NONE);
+            }
             takeUpOwnRate(held);
             changed.add(held.stored());
         }
@@ -142,7 +153,7 @@ final class LeaseManager {
     }
 
     private void takeUpOwnRate(Leases.Held held) {
-        if (held.transfer != null && replaced.predecessorsOf(held.id).isEmpty()) {
+        if (held.transfer != null && !replaced.hasPredecessors(held)) {
             held.transfer =
                     held.transfer.atTheRateOf(requireNonNull(decided(held).query()), leases.clockMs(), events.timeMs());
         }

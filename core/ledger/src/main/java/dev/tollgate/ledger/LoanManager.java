@@ -47,6 +47,7 @@ final class LoanManager {
     void amended(Estate before) {
         lapses.amended(before);
         leaseManager.shares().amended(before);
+        leaseManager.replaced().amended(before);
     }
 
     private Outcome lent(Entry.Lent lent) {

@@ -1,9 +1,12 @@
 package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import dev.tollgate.model.Capability;
+import dev.tollgate.model.Estate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplacedLeases {
     private static final class Line {
-        /** Oldest first. */
-        final List<HeldLease> replaced = new ArrayList<>(1);
+        final Predecessors replaced = new Predecessors();
 
         /** The latest replacement, and what it holds itself. */
         String successor = "";
@@ -44,6 +46,8 @@ final class ReplacedLeases {
 
     private final Accounts accounts;
     private final StandingShares shares;
+    private final Leases leases;
+    private final Map<String, HeldLease> byId = new HashMap<>();
 
     /** By the IDs of the replaced leases, and of their successor. */
     private final Map<String, Line> lines = new HashMap<>();
@@ -59,13 +63,13 @@ final class ReplacedLeases {
     ReplacedLeases(Snapshot snapshot, Accounts accounts, StandingShares shares, Leases leases) {
         this.accounts = accounts;
         this.shares = shares;
+        this.leases = leases;
         Set<Line> all = new LinkedHashSet<>();
         for (ReplacedLease stored : snapshot.replaced()) {
             Leases.Held successor = leases.find(stored.successor());
             Line line = lines.computeIfAbsent(stored.successor(), id -> new Line());
             extend(line, stored, successor == null ? Claims.NONE : successor.claims);
-            line.successorsShares =
-                    successor == null ? Claims.NONE : successor.stored().onShares();
+            line.successorsShares = requireNonNullElse(stored.staleShares(), successorRestsOn(line));
             line.resumedUntilMs = stored.resumedUntilMs();
             all.add(line);
         }
@@ -84,7 +88,7 @@ final class ReplacedLeases {
         recount(line);
     }
 
-    /** Rests a lease that has just been granted on the standing shares, of which it may use its line's part. */
+    /** Rests a lease that has just been granted or renewed on the standing shares, of which it may use its line's part. */
     void tryToRestOnShares(Leases.Held held) {
         Line line = lineOf(held.id);
         shares.tryToRest(held, line == null ? Claims.NONE : line.keptOnShare);
@@ -94,9 +98,24 @@ final class ReplacedLeases {
         }
     }
 
+    /** Follows a new topology. */
+    void amended(Estate before) {
+        if (!before.has(Capability.SHARES_BY_LINE) && accounts.estate().has(Capability.SHARES_BY_LINE)) {
+            allLines().forEach(line -> {
+                line.successorsShares = successorRestsOn(line);
+                recountShares(line);
+            });
+        }
+    }
+
     /** All that the held lease's line takes, and so all that its replacement can take over. */
     Claims roomOf(Leases.Held held) {
-        return held.claims.max(most(predecessorsOf(held.id).stream()));
+        Line line = lineOf(held.id);
+        return line == null ? held.claims : held.claims.max(line.replaced.most());
+    }
+
+    boolean hasPredecessors(Leases.Held held) {
+        return lineOf(held.id) != null;
     }
 
     List<HeldLease> predecessorsOf(String id) {
@@ -138,19 +157,15 @@ final class ReplacedLeases {
 
     @Nullable
     HeldLease find(String id) {
-        Line line = lineOf(id);
-        return line == null
-                ? null
-                : line.replaced.stream()
-                        .filter(old -> old.id().equals(id))
-                        .findAny()
-                        .orElse(null);
+        return byId.get(id);
     }
 
-    /** Whether the query's room is kept for a holder that is known to go by other names. */
+    /** Whether the query's room is kept for a holder that is not known by that name. */
     boolean isAnothers(String id, String holder) {
         List<String> names = holderNames.get(id);
-        return names != null && !names.contains(holder);
+        return names == null
+                ? byId.containsKey(id) && accounts.estate().has(Capability.KNOWN_HOLDERS)
+                : !names.contains(holder);
     }
 
     /** The holder has ended this query itself. */
@@ -169,9 +184,8 @@ final class ReplacedLeases {
     void pinIf(Predicate<HeldLease> promisedWhole) {
         for (HeldLease old : byDeadline.stream().filter(promisedWhole).toList()) {
             HeldLease pinned = old.pinnedToItsDeadline();
-            requireNonNull(lines.get(old.id()))
-                    .replaced
-                    .replaceAll(each -> each.id().equals(old.id()) ? pinned : each);
+            requireNonNull(lines.get(old.id())).replaced.update(pinned);
+            byId.put(old.id(), pinned);
             byDeadline.remove(old);
             byDeadline.add(pinned);
         }
@@ -192,13 +206,26 @@ final class ReplacedLeases {
 
     /** Each line's, oldest first. */
     List<ReplacedLease> stored() {
+        return allLines().flatMap(this::stored).toList();
+    }
+
+    private Stream<ReplacedLease> stored(Line line) {
+        // A lease only ever comes on to more shares.
+        Claims stale = successorRestsOn(line).less(line.successorsShares).size() > 0 ? line.successorsShares : null;
+        return line.replaced.stream()
+                .map(old ->
+                        new ReplacedLease(old, line.successor, line.resumedUntilMs, holderNames.get(old.id()), stale));
+    }
+
+    private Stream<Line> allLines() {
         return byDeadline.stream()
                 .map(old -> requireNonNull(lines.get(old.id())))
-                .distinct()
-                .flatMap(line -> line.replaced.stream()
-                        .map(old ->
-                                new ReplacedLease(old, line.successor, line.resumedUntilMs, holderNames.get(old.id()))))
-                .toList();
+                .distinct();
+    }
+
+    private Claims successorRestsOn(Line line) {
+        Leases.Held successor = leases.find(line.successor);
+        return successor == null ? Claims.NONE : successor.stored().onShares();
     }
 
     private @Nullable Line lineOf(String id) {
@@ -217,12 +244,14 @@ final class ReplacedLeases {
         line.successorsShares = Claims.NONE;
         lines.put(old.id(), line);
         lines.put(successor, line);
+        byId.put(old.id(), old);
         byDeadline.add(old);
     }
 
     private void drop(HeldLease old) {
         Line line = requireNonNull(lines.remove(old.id()));
-        line.replaced.removeIf(other -> other.id().equals(old.id()));
+        line.replaced.remove(old);
+        byId.remove(old.id());
         byDeadline.remove(old);
         holderNames.remove(old.id());
         dropped.add(old.id());
@@ -234,18 +263,15 @@ final class ReplacedLeases {
 
     private void recount(Line line) {
         Claims before = line.kept;
-        line.kept = most(line.replaced.stream()).less(line.successorsClaims);
+        line.kept = line.replaced.most().less(line.successorsClaims);
         accounts.reserve(line.kept);
         accounts.release(before);
-        shares.count(line.keptOnShare, -1);
-        line.keptOnShare = line.replaced.stream()
-                .map(HeldLease::onShares)
-                .reduce(Claims.NONE, Claims::max)
-                .less(line.successorsShares);
-        shares.count(line.keptOnShare, 1);
+        recountShares(line);
     }
 
-    private static Claims most(Stream<HeldLease> leases) {
-        return leases.map(HeldLease::claims).reduce(Claims.NONE, Claims::max);
+    private void recountShares(Line line) {
+        shares.count(line.keptOnShare, -1);
+        line.keptOnShare = line.replaced.mostOnShares().less(line.successorsShares);
+        shares.count(line.keptOnShare, 1);
     }
 }

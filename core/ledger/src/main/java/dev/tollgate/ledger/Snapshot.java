@@ -3,7 +3,9 @@ package dev.tollgate.ledger;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.GuaranteeRaise;
@@ -116,6 +118,14 @@ public record Snapshot(
                     transfer == null ? 0 : transfer.microUsd() / 1e6);
         }
 
+        private HeldLease sharingNames() {
+            Run shared = run == null
+                    ? null
+                    : new Run(run.tenant().intern(), run.value(), run.cores(), run.expectedS(), run.fromMs());
+            return new HeldLease(
+                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, shared);
+        }
+
         HeldLease pinnedToItsDeadline() {
             return new HeldLease(
                     id, claims, lengthMs, deadlineMs, deadlineMs, onShare, resumption, someShares, transfer, run);
@@ -135,6 +145,11 @@ public record Snapshot(
      */
     public record Resumption(
             String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
+        /** All that it keeps. */
+        public List<String> names() {
+            return previous == null ? List.of(holder) : List.of(holder, previous.name);
+        }
+
         /** Only the previous holder is known by name. The promises to those before it must run out. */
         Resumption afterStopOf(String name) {
             return previous != null && previous.name.equals(name)
@@ -151,14 +166,31 @@ public record Snapshot(
      *
      * @param successor the latest in its line of replacements
      * @param resumedUntilMs only {@link LevelTwoPromises} uses it
-     * @param holderNames the names under which its holder submitted it and its replacement. Null if it was resumed, bore
-     *     no name, or was replaced below level 3.
+     * @param holderNames the names under which its holder submitted it and its replacement. Null if it was resumed, if
+     *     neither bore a name, or if it was replaced below level 3. Below level 4, also if it bore none itself.
+     * @param staleShares null unless its line counts another part of the standing shares for the successor than that rests
+     *     on, as it may before {@link Capability#SHARES_BY_LINE}
      */
     public record ReplacedLease(
             HeldLease lease,
             String successor,
             long resumedUntilMs,
-            @Nullable List<String> holderNames) {}
+            @Nullable List<String> holderNames,
+            @Nullable Claims staleShares) {
+        /** A line repeats its names, which may be long, and each would be decoded into a copy of its own. */
+        @JsonCreator
+        static ReplacedLease sharingNames(
+                HeldLease lease,
+                String successor,
+                long resumedUntilMs,
+                @Nullable List<String> holderNames,
+                @Nullable Claims staleShares) {
+            List<String> names = holderNames == null
+                    ? null
+                    : holderNames.stream().map(String::intern).toList();
+            return new ReplacedLease(lease.sharingNames(), successor.intern(), resumedUntilMs, names, staleShares);
+        }
+    }
 
     public ClusterConfig charter() {
         return topology.charter();

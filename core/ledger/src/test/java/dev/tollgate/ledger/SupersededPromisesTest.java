@@ -25,7 +25,9 @@ class SupersededPromisesTest {
         the holder goes by its replacement's name     | a | less:r:a2 complete:q:a2                   | 20
         another holder's name frees nothing           | a | less:r:a2 complete:q:b cancel:q:b         | 60
         an ending with no name speaks for the holder  | a | less:r:a complete:q                       | 20
-        any name ends a query that bore none          |   | less:r complete:q:b                       | 20
+        no name speaks for a query that bore none     |   | less:r complete:q:b cancel:q:b            | 60
+        nor a stranger's, if its replacement has one  |   | less:r:a complete:q:b cancel:q:b          | 60
+        a plain query goes by its replacement's name  |   | less:r:a complete:q:a                     | 20
         the old promise has not quite run out         | a | 50 less:r:a 49 renew:r                    | 60
         the old promise runs out                      | a | 50 less:r:a 51                            | 20
         ending a later query leaves an earlier one    | a | less:r:a less:s:a complete:r:a complete:s | 60
@@ -37,7 +39,7 @@ class SupersededPromisesTest {
         a cancellation with no name ends the lease    | a | resume:q:b cancel:q                       | 0
         """)
     void roomIsKeptUntilItsHolderSaysSoOrItsTimeRunsOut(String name, String submitter, String steps, double cores) {
-        assertThat(after(FeatureLevel.THREE, submitter, steps).reservedCores(TwoCells.FRA))
+        assertThat(after(FeatureLevel.LATEST, submitter, steps).reservedCores(TwoCells.FRA))
                 .isEqualTo(cores);
     }
 
@@ -71,6 +73,16 @@ class SupersededPromisesTest {
         TwoCells cells = after(FeatureLevel.THREE, "a", "less:r:a resume:r:b complete:q:a cancel:r:a");
         Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("r"));
         assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", 0));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        any name ends a query that bore none |   | less:r complete:q:b               | 20
+        another holder's name frees nothing  | a | less:r:a2 complete:q:b cancel:q:b | 60
+        """)
+    void levelThreeKeepsTheLastReleasesRules(String name, String submitter, String steps, double cores) {
+        assertThat(after(FeatureLevel.THREE, submitter, steps).reservedCores(TwoCells.FRA))
+                .isEqualTo(cores);
     }
 
     @Test

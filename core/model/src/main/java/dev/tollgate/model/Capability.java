@@ -46,7 +46,13 @@ public enum Capability {
     ADDRESSED_MESSAGES(FeatureLevel.THREE),
 
     /** After an override, the topology's versions go on in a new range. */
-    RENUMBERED_VERSIONS(FeatureLevel.FOUR);
+    RENUMBERED_VERSIONS(FeatureLevel.FOUR),
+
+    /** A line of replacements counts once on a standing share, even if its latest query came on to that at a renewal. */
+    SHARES_BY_LINE(FeatureLevel.FOUR),
+
+    /** A request under a name that does not hold the query changes nothing. */
+    KNOWN_HOLDERS(FeatureLevel.FOUR);
 
     private final int level;
 

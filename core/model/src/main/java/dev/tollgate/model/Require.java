@@ -40,7 +40,7 @@ public final class Require {
         return name;
     }
 
-    static String text(String field, String value, int longest) {
+    public static String text(String field, String value, int longest) {
         if (value.length() > longest) {
             throw new InvalidInputException(
                     field, "has " + value.length() + " characters. Use at most " + longest + ".");

@@ -157,6 +157,10 @@ class ApiTest {
         assertThat(fra.put(path + "?timeout_s=NaN", query("")).at("/field")).isEqualTo("timeout_s");
         assertThat(fra.post(path + "/complete", "{\"actual\": {\"gb\": -1}}").at("/field"))
                 .isEqualTo("actual.gb");
+        for (String ending : List.of("/complete", "/cancel")) {
+            assertThat(fra.post(path + ending, "{\"holder\": \"job-\\ud83d\"}").at("/field"))
+                    .isEqualTo("holder");
+        }
         for (String body : List.of("", "null", "[]", "7", "{", query("") + "{}", "{\"id\": NaN}", "[".repeat(9999))) {
             Reply reply = fra.put(path, body);
             assertThat(reply.status()).as(body).isEqualTo(400);
@@ -183,6 +187,7 @@ class ApiTest {
                 op("submit", "b2@iad"));
         assertThat(reply.statuses()).containsExactly(404, 200, 400, 400, 400, 200, 200, 409, 200, 200);
         assertThat(reply.at("/results/9/body/reason")).isEqualTo("cancelled");
+        assertThat(iad.batch("{\"\\ud800x\": 1}", op("get", "b1")).statuses()).containsExactly(400, 200);
         assertThat(iad.batch().statuses()).isEmpty();
         assertThat(iad.post("/v1/batch", "{\"op\": []}").status()).isEqualTo(400);
     }

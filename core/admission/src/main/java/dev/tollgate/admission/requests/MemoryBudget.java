@@ -7,7 +7,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /** Bounds the memory of a cell's undecided queries and live leases, and shares it fairly among tenants. */
 public final class MemoryBudget {
@@ -32,13 +32,12 @@ public final class MemoryBudget {
 
     private final Pool prompt = new Pool();
     private final LeaseMemory leases;
-    private final IntSupplier replacedLeases;
+    private final LongSupplier bytesOfReplacedLeases;
     private final Map<String, Long> undecidedBytesOf = new HashMap<>();
     private long undecidedBytes;
 
-    /** {@code replacedLeases} counts those whose room is still kept. */
-    public MemoryBudget(LeaseMemory leases, IntSupplier replacedLeases) {
-        this.replacedLeases = replacedLeases;
+    public MemoryBudget(LeaseMemory leases, LongSupplier bytesOfReplacedLeases) {
+        this.bytesOfReplacedLeases = bytesOfReplacedLeases;
         this.leases = leases;
     }
 
@@ -77,7 +76,7 @@ public final class MemoryBudget {
     /** Replacements have one share between them, so that a tenant that has had its own can still resize. A quote needs none. */
     private boolean fitsBesideLeases(Attempt attempt, long bytes) {
         String tenant = attempt.query.tenant();
-        long replacedBytes = LEASE_BYTES * replacedLeases.getAsInt();
+        long replacedBytes = bytesOfReplacedLeases.getAsLong();
         long held = attempt.query.replaces() != null
                 ? replacedBytes
                 : leases.bytesOf(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);

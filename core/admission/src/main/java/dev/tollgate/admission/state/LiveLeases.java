@@ -7,6 +7,7 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import dev.tollgate.model.Footprint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's copy of the committed leases, since the ledger belongs to another thread. */
 public final class LiveLeases {
+    /** What the ledger and the leader hold for a replaced lease, apart from its texts and claims. */
+    private static final long REPLACED_LEASE_BYTES = 800;
+
+    /** The lease has two lists of claims, and its line has up to six more. */
+    private static final long BYTES_PER_CLAIM = 8 * (Integer.BYTES + Long.BYTES);
+
     private final Map<String, HeldLease> byId = new HashMap<>();
 
     /** Those that keep their room though they were replaced, and by the successor's ID the ones that it replaced. */
@@ -25,6 +32,7 @@ public final class LiveLeases {
 
     private final Map<String, List<String>> predecessors = new HashMap<>();
     private final Pins pins;
+    private long replacedBytes;
 
     LiveLeases(Applied opening, ResourceStates states) {
         pins = new Pins(states);
@@ -41,6 +49,18 @@ public final class LiveLeases {
 
     public Pins pins() {
         return pins;
+    }
+
+    /** About how much of a replica's heap the replaced leases take. */
+    public long replacedBytes() {
+        return replacedBytes;
+    }
+
+    /** How many of those that the held query has replaced still keep their room. */
+    public long predecessorCount(String id) {
+        return predecessors.getOrDefault(id, List.of()).stream()
+                .filter(replaced::containsKey)
+                .count();
     }
 
     /** What a replacement of the query can take over: its room, and what is still kept for those that it replaced. */
@@ -64,6 +84,7 @@ public final class LiveLeases {
         for (ReplacedLease old : applied.replaced()) {
             String id = old.lease().id();
             replaced.put(id, old);
+            replacedBytes += bytesOf(old);
             pins.count(old.lease(), 1);
             List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
             predecessors.getOrDefault(id, List.of()).stream()
@@ -83,9 +104,22 @@ public final class LiveLeases {
         }
         for (String id : applied.vacated()) {
             ReplacedLease old = requireNonNull(replaced.remove(id));
+            replacedBytes -= bytesOf(old);
             pins.remove(old.lease());
             predecessors.computeIfPresent(
                     old.successor(), (successor, line) -> line.remove(id) && line.isEmpty() ? null : line);
         }
+    }
+
+    private static long bytesOf(ReplacedLease old) {
+        HeldLease lease = old.lease();
+        return REPLACED_LEASE_BYTES
+                + Footprint.of(lease.id())
+                + Footprint.of(lease.run() == null ? null : lease.run().tenant())
+                + Footprint.of(
+                        lease.resumption() == null
+                                ? old.holderNames()
+                                : lease.resumption().names())
+                + BYTES_PER_CLAIM * lease.claims().size();
     }
 }

@@ -180,9 +180,8 @@ final class LedgerMachine extends BaseStateMachine {
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             return;
         }
-        Batch batch = transaction.getStateMachineContext() instanceof Proposal own
-                ? own.batch()
-                : Binary.decode(bytes.toByteArray(), Batch.class);
+        // The leader decodes its own batch too, since the object may hold what the bytes do not.
+        Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
         Applied applied = now.ledger.apply(batch);
         now.history.endBatch();
         if (now.ledger.hasLevel(FeatureLevel.TWO)) {

@@ -9,10 +9,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One entry on its way into the log: a batch, or a piece of one that is too large for an entry. The leader keeps the
- * batch itself, so that it need not decode what it encoded.
- */
+/** One entry on its way into the log: a batch, or a piece of one that is too large for an entry. */
 record Proposal(Batch batch, int piece, boolean last, ByteString content) implements Message {
     static final int MAX_BYTES = 1 << 20;
 

@@ -6,6 +6,7 @@ import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.Require;
 import dev.tollgate.server.routing.Deadline;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,8 @@ record Op(
         if (holder != null && op != Exchange.Op.COMPLETE && op != Exchange.Op.CANCEL) {
             throw new InvalidInputException("holder", "goes with the ops 'complete' and 'cancel'. Remove it.");
         }
-        if (holder != null && holder.length() > Query.MAX_TEXT) {
-            throw new InvalidInputException(
-                    "holder", "is over " + Query.MAX_TEXT + " characters, which no holder's name is.");
+        if (holder != null) {
+            Require.text("holder", holder, Query.MAX_TEXT);
         }
         if (query != null && id != null && !id.equals(query.id())) {
             throw new InvalidInputException(

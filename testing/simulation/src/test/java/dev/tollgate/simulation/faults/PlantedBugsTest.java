@@ -13,6 +13,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
@@ -32,8 +33,10 @@ import dev.tollgate.simulation.invariants.NoGuessing;
 import dev.tollgate.simulation.invariants.OneConfigPerVersion;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.ReleasedOnce;
+import dev.tollgate.simulation.invariants.ReplicasAgree;
 import dev.tollgate.simulation.invariants.TenantPromisesKept;
 import dev.tollgate.simulation.invariants.Violation;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -51,6 +54,15 @@ class PlantedBugsTest {
     @Test
     void anOwnerThatIsToldOfTwiceTheReturn() {
         assertCaught(LoansAgree.class, inCounters(gossip -> gossip.asBorrower().returned(), 2));
+    }
+
+    @Test
+    void aRestoreThatChangesTheOrderInWhichLeasesExpire() {
+        assertCaught(
+                ReplicasAgree.class,
+                PlantedBugs.inRestoredLeases(leases -> leases.stream()
+                        .sorted(Comparator.comparing(Snapshot.HeldLease::id))
+                        .toList()));
     }
 
     @Test

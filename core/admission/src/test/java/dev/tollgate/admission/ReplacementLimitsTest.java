@@ -1,0 +1,78 @@
+package dev.tollgate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A holder replaces its query again and again, and completes no old ID. */
+class ReplacementLimitsTest {
+    private static final ClusterConfig ONE_SITE =
+            ClusterConfig.found(new Topology(List.of(new Site("a", "r", 1, 100)), List.of()));
+    private static final int FREE_BYTES = 1_000_000;
+
+    private OneCell cell;
+    private int admitted;
+
+    @Test
+    void replacedLeasesCountForTheNamesThatTheyKeep() {
+        cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, new LeaseMemory() {
+            @Override
+            public long freeBytes() {
+                return FREE_BYTES;
+            }
+
+            @Override
+            public long bytesOf(String tenant) {
+                return 0;
+            }
+        });
+        assertThat(replaceUntilRefused("\u6570".repeat(Query.MAX_TEXT)))
+                .asString()
+                .contains("Overloaded", "memory");
+        int bytesOfTheTwoNames = 2 * Character.BYTES * Query.MAX_TEXT;
+        assertThat(admitted).isBetween(50, FREE_BYTES / bytesOfTheTwoNames);
+        assertCompletingAnOldIdMakesRoom("\u6570".repeat(Query.MAX_TEXT));
+    }
+
+    @Test
+    void aLineHasABound() {
+        cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, LeaseMemory.UNBOUNDED);
+        assertThat(replaceUntilRefused("t")).asString().contains("Overloaded", "Complete the old IDs");
+        assertThat(admitted).isEqualTo(1 + 4096);
+        assertCompletingAnOldIdMakesRoom("t");
+    }
+
+    private void assertCompletingAnOldIdMakesRoom(String name) {
+        int before = admitted;
+        cell.leader.request(new Request.Complete("v" + (admitted - 2), null), unheard -> {}, cell.now());
+        runBriefly();
+        replaceUntilRefused(name);
+        assertThat(admitted).isEqualTo(before + 1);
+    }
+
+    private Answer replaceUntilRefused(String name) {
+        for (; admitted < 5000; admitted++) {
+            Query query = Query.of("v" + admitted, 10, List.of(Input.of(List.of("a"), 1, 1)))
+                    .withTenant(name)
+                    .withReplaces(admitted == 0 ? null : "v" + (admitted - 1));
+            cell.submit(0, Holder.named(query, name), Query.MAX_LEASE_S);
+            runBriefly();
+            if (!cell.results.get(query.id()).outcome().equals("admit")) {
+                return cell.results.get(query.id()).answer();
+            }
+        }
+        throw new AssertionError("none was refused");
+    }
+
+    private void runBriefly() {
+        cell.runUntil((double) cell.now() / Timeline.SECOND + 0.1);
+    }
+}
