@@ -129,6 +129,17 @@ final class Accounts {
                 raises);
     }
 
+    /** Without what the checkpoints of some release lacked, and a restore could only guess. */
+    long digest() {
+        return Digests.of(
+                estate.charter().version(),
+                Digests.ofAmounts(reserved),
+                Digests.ofAmounts(capacityInForce),
+                Digests.ofAmounts(custody.withheld()),
+                Digests.ofAmounts(fences.atMs()),
+                loans.digest());
+    }
+
     /** Why the claims cannot be reserved once {@code freed} is released, or null if they can. */
     @Nullable
     String obstacle(Claims claims, Claims freed) {

@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Event;
 import java.time.Instant;
 
@@ -13,11 +14,13 @@ final class EventWriter {
 
     private final History history;
     private Tally tally;
+    private long digest;
     private Instant time = Instant.EPOCH;
 
-    EventWriter(History history, Tally tally) {
+    EventWriter(History history, Snapshot.LogSection stored) {
         this.history = history;
-        this.tally = tally;
+        tally = stored.tally();
+        digest = stored.eventsDigest();
     }
 
     void setTime(long timeMs) {
@@ -33,6 +36,15 @@ final class EventWriter {
         Event event = draft.at(tally.events() + 1, time);
         history.append(event);
         tally = tally.plus(event);
+        if (digest != 0
+                || (event instanceof Event.Amend amend
+                        && Capability.DIGESTED_HISTORY.isIn(amend.charter().featureLevel()))) {
+            digest = Digests.of(digest, timeMs(), Digests.ofEvent(event)) | 1;
+        }
+    }
+
+    long digest() {
+        return digest;
     }
 
     Tally tally() {

@@ -2,8 +2,10 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.Lease;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ final class Leases {
         final Claims claims;
         private final long lengthMs;
         private long deadlineMs;
+        /** Its part of the sum. */
+        private long digest;
+
         long pinnedMs;
         boolean onShare;
         Snapshot.@Nullable Resumption resumption;
@@ -52,7 +57,11 @@ final class Leases {
     /** The first of each ring. The order within it counts too, so that every replica expires the same leases first. */
     private final TreeMap<Long, Held> byDeadline = new TreeMap<>();
 
+    /** Those that were handed out in this batch. No other can have changed. */
+    private Set<Held> touched = new HashSet<>();
+
     private long clockMs;
+    private long sumOfDigests;
 
     Leases(Snapshot snapshot) {
         clockMs = snapshot.clockMs();
@@ -66,7 +75,25 @@ final class Leases {
             held.run = stored.run();
             byId.put(held.id, held);
             schedule(held, stored.deadlineMs());
+            setDigest(held, Digests.ofLease(stored));
         }
+    }
+
+    void endBatch() {
+        for (Held held : touched) {
+            setDigest(held, byId.containsKey(held.id) ? Digests.ofLease(held.stored()) : 0);
+        }
+        touched = new HashSet<>();
+    }
+
+    /** As of the last batch's end. */
+    long digest() {
+        return Digests.of(clockMs, sumOfDigests);
+    }
+
+    private void setDigest(Held held, long digest) {
+        sumOfDigests += digest - held.digest;
+        held.digest = digest;
     }
 
     long clockMs() {
@@ -79,12 +106,17 @@ final class Leases {
 
     @Nullable
     Held find(String id) {
-        return byId.get(id);
+        Held held = byId.get(id);
+        if (held != null) {
+            touched.add(held);
+        }
+        return held;
     }
 
     Held grant(String id, Claims claims, double leaseS) {
         Held held = new Held(id, claims, (long) (leaseS * 1000));
         byId.put(id, held);
+        touched.add(held);
         schedule(held, fullDeadline(held));
         return held;
     }
@@ -114,7 +146,7 @@ final class Leases {
     @Nullable
     Held firstOverdue() {
         Map.Entry<Long, Held> first = byDeadline.firstEntry();
-        return first == null || first.getKey() > clockMs ? null : first.getValue();
+        return first == null || first.getKey() > clockMs ? null : find(first.getValue().id);
     }
 
     /** The next tick may count time from before the holder asked, so one tick is never promised. */
@@ -129,15 +161,20 @@ final class Leases {
     }
 
     List<Snapshot.HeldLease> stored() {
-        return all().stream().map(Held::stored).toList();
+        return inOrder().map(Held::stored).toList();
     }
 
     /** In the order in which they would expire. */
     List<Held> all() {
+        List<Held> all = inOrder().toList();
+        touched.addAll(all);
+        return all;
+    }
+
+    private Stream<Held> inOrder() {
         return byDeadline.values().stream()
                 .flatMap(first -> Stream.concat(
-                        Stream.of(first), Stream.iterate(first.later, held -> held != first, held -> held.later)))
-                .toList();
+                        Stream.of(first), Stream.iterate(first.later, held -> held != first, held -> held.later)));
     }
 
     private long fullDeadline(Held held) {

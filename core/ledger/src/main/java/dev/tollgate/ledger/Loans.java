@@ -26,6 +26,7 @@ public final class Loans {
     private long[][] returned;
     private long[][] longestLeaseS;
     private Terms terms;
+    private long countersDigest;
 
     Loans(Estate estate) {
         this(new Counters(new long[0][], new long[0][], new long[estate.cellCount()][estate.cellCount()], null));
@@ -33,6 +34,16 @@ public final class Loans {
     }
 
     Loans(Counters counters) {
+        this(counters, 0);
+        for (int resource = 0; resource < lent.length; resource++) {
+            for (int borrower = 0; borrower < lent[resource].length; borrower++) {
+                countersDigest += digestOf(resource, borrower);
+            }
+        }
+    }
+
+    private Loans(Counters counters, long countersDigest) {
+        this.countersDigest = countersDigest;
         lent = counters.lent().clone();
         returned = counters.returned().clone();
         longestLeaseS = counters.longestLeaseS().clone();
@@ -40,7 +51,16 @@ public final class Loans {
     }
 
     Loans copy() {
-        return new Loans(counters());
+        return new Loans(counters(), countersDigest);
+    }
+
+    long digest() {
+        return Digests.of(countersDigest, Digests.ofTerms(terms));
+    }
+
+    private long digestOf(int resource, int borrower) {
+        long total = lent(resource, borrower);
+        return total == 0 ? 0 : Digests.of(resource, borrower, total, returned(resource, borrower));
     }
 
     /** Makes room for the resources and cells that a later version of the estate adds. */
@@ -105,11 +125,11 @@ public final class Loans {
     }
 
     void setLent(int resource, int borrower, long total) {
-        set(lent, resource, borrower, total);
+        setCounter(lent, resource, borrower, total);
     }
 
     void setReturned(int resource, int borrower, long total) {
-        set(returned, resource, borrower, total);
+        setCounter(returned, resource, borrower, total);
     }
 
     void setLongestLeaseS(int owner, int borrower, long seconds) {
@@ -126,6 +146,12 @@ public final class Loans {
 
     Counters counters() {
         return new Counters(lent, returned, longestLeaseS, terms);
+    }
+
+    private void setCounter(long[][] counters, int resource, int borrower, long total) {
+        countersDigest -= digestOf(resource, borrower);
+        set(counters, resource, borrower, total);
+        countersDigest += digestOf(resource, borrower);
     }
 
     private static void set(long[][] table, int row, int column, long value) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -59,6 +60,7 @@ final class ReplacedLeases {
     private final Map<String, List<String>> holderNames = new HashMap<>();
 
     private List<String> dropped = new ArrayList<>();
+    private long sumOfDigests;
 
     ReplacedLeases(Snapshot snapshot, Accounts accounts, StandingShares shares, Leases leases) {
         this.accounts = accounts;
@@ -79,6 +81,14 @@ final class ReplacedLeases {
 
     int size() {
         return byDeadline.size();
+    }
+
+    long digest() {
+        return sumOfDigests;
+    }
+
+    private long digestOf(HeldLease old) {
+        return Digests.of(Digests.ofLease(old), Objects.hashCode(holderNames.get(old.id())));
     }
 
     /** Call it before the old lease is released, so that its room is never free. */
@@ -186,6 +196,7 @@ final class ReplacedLeases {
             HeldLease pinned = old.pinnedToItsDeadline();
             requireNonNull(lines.get(old.id())).replaced.update(pinned);
             byId.put(old.id(), pinned);
+            sumOfDigests += digestOf(pinned) - digestOf(old);
             byDeadline.remove(old);
             byDeadline.add(pinned);
         }
@@ -245,6 +256,7 @@ final class ReplacedLeases {
         lines.put(old.id(), line);
         lines.put(successor, line);
         byId.put(old.id(), old);
+        sumOfDigests += digestOf(old);
         byDeadline.add(old);
     }
 
@@ -252,6 +264,7 @@ final class ReplacedLeases {
         Line line = requireNonNull(lines.remove(old.id()));
         line.replaced.remove(old);
         byId.remove(old.id());
+        sumOfDigests -= digestOf(old);
         byDeadline.remove(old);
         holderNames.remove(old.id());
         dropped.add(old.id());

@@ -35,8 +35,12 @@ public record Snapshot(
         replaced = requireNonNullElse(replaced, List.of());
     }
 
-    /** How far the log has been applied. */
-    public record LogSection(long epoch, long batchSeq, Tally tally, LogProgress progress) {
+    /**
+     * How far the log has been applied.
+     *
+     * @param eventsDigest of the events since {@link Capability#DIGESTED_HISTORY} began, or 0 before that
+     */
+    public record LogSection(long epoch, long batchSeq, Tally tally, long eventsDigest, LogProgress progress) {
         public LogSection {
             progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
         }
@@ -215,7 +219,7 @@ public record Snapshot(
                         custody.withheld(index) > 0 ? 0 : estate.resource(index).capacity())
                 .toArray();
         return new Snapshot(
-                new LogSection(-1, 0, Tally.NONE, LogProgress.from(-1, 0)),
+                new LogSection(-1, 0, Tally.NONE, 0, LogProgress.from(-1, 0)),
                 new TopologySection(
                         config,
                         cell,

@@ -83,6 +83,11 @@ final class StandingShares {
         }
     }
 
+    /** Sound replicas may count differently until the level rises, which then counts anew. */
+    long digest() {
+        return accounts.estate().has(Capability.SHARES_BY_LINE) ? Digests.ofAmounts(used, amount -> amount) : 0;
+    }
+
     void released(Leases.Held held) {
         if (!used.isEmpty()) {
             count(held.stored().onShares(), -1);

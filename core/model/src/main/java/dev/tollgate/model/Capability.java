@@ -51,6 +51,9 @@ public enum Capability {
     /** A line of replacements counts once on a standing share, even if its latest query came on to that at a renewal. */
     SHARES_BY_LINE(FeatureLevel.FOUR),
 
+    /** The ledger keeps a digest of its events, so that replicas can tell that their histories differ. */
+    DIGESTED_HISTORY(FeatureLevel.FOUR),
+
     /** A request under a name that does not hold the query changes nothing. */
     KNOWN_HOLDERS(FeatureLevel.FOUR);
 

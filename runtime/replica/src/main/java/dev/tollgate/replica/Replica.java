@@ -63,6 +63,7 @@ public final class Replica implements AutoCloseable {
     private final AtomicReference<IOException> failure = new AtomicReference<>();
     private final Unrest unrest = new Unrest();
     private volatile @Nullable LedgerView ledger;
+    private volatile Runnable onHistoryReplaced = () -> {};
     private final Cell cell;
     private final DataFolder data;
     private final Closeable claim;
@@ -187,6 +188,11 @@ public final class Replica implements AutoCloseable {
         } catch (CompletionException | RejectedExecutionException fault) {
             throw new IllegalStateException("The history is closed.", fault);
         }
+    }
+
+    /** It is run, and must not block, when events that were read here turn out not to be the cell's. */
+    public void onHistoryReplaced(Runnable action) {
+        onHistoryReplaced = action;
     }
 
     /** What this replica has applied about an ID. It may read the disk. */
@@ -350,6 +356,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public void leadChanged() {
             leaderThread.wake();
+        }
+
+        @Override
+        public void historyReplaced() {
+            onHistoryReplaced.run();
         }
 
         @Override

@@ -4,12 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Ledger;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import dev.tollgate.replica.store.CheckpointForgery;
+import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.ratis.server.DivisionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that have one log have one ledger. */
 class PartingTest {
@@ -27,5 +36,91 @@ class PartingTest {
             assertThat(answer.record().lease().state()).isEqualTo(Lease.State.CANCELLED);
             cell.awaitAgreement();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void followersThatRefuseWhatTheLeaderAdmitsAreRefilled(int parted) throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admit("before", 60);
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            for (int follower = 1; follower <= parted; follower++) {
+                fillEverySite(cell.get((leader + follower) % 3));
+            }
+            cell.admit("after", 60);
+            for (int follower = 1; follower <= parted; follower++) {
+                awaitRefill(cell, (leader + follower) % 3);
+            }
+            cell.awaitAgreement();
+
+            cell.stopAll();
+            cell.startAll().awaitAgreement();
+            cell.stop(leader);
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    /** Replica 0 is the first to stand. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aReplicaWhoseCheckpointHasPartedNeverAnswersFromIt(int parted) throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admit("first", 1);
+            cell.admitUntilPurged(parted, 20);
+            cell.awaitAgreement();
+            cell.stopAll();
+            CheckpointForgery.dropLeases(DataFolder.existing(cell.folder(parted)));
+            cell.startAll();
+
+            assertThat(cell.ask(new Request.Renew("first0"))).isInstanceOf(Answer.Recorded.class);
+            awaitRefill(cell, parted);
+            cell.awaitAgreement();
+            assertThat(ledgerOf(cell.get(parted)).books().liveLeases())
+                    .isEqualTo(cell.admitted().size());
+        }
+    }
+
+    @Test
+    void twoReplicasThatDifferAnswerNothingUntilTheThirdIsBack() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("before", 5);
+            cell.awaitAgreement();
+            for (int replica = 0; replica < 3; replica++) {
+                cell.setCut(replica, true);
+            }
+            for (int replica = 0; replica < 3; replica++) {
+                DivisionInfo info = Internals.division(cell.get(replica)).getInfo();
+                TestCell.awaitTrue(() -> !info.isLeader());
+            }
+            fillEverySite(cell.get(1));
+            cell.cutOff(List.of(0));
+
+            TestCell.awaitTrue(
+                    () -> (cell.get(1).obstacle() + " " + cell.get(2).obstacle()).contains("ledgers differ"));
+            assertThat(cell.findLeader()).isEmpty();
+            cell.cutOff(List.of());
+            cell.admit("after", 5);
+            awaitRefill(cell, 1);
+            cell.awaitAgreement();
+        }
+    }
+
+    private static void awaitRefill(TestCell cell, int replica) {
+        cell.mayPart.add(replica);
+        TestCell.awaitTrue(() -> Files.exists(cell.folder(replica).resolve("parted"))
+                && cell.get(replica).obstacle() == null);
+    }
+
+    /** The planted difference. From now on, this replica's ledger refuses every admission. */
+    private static void fillEverySite(Replica replica) throws Exception {
+        synchronized (Internals.division(replica).getStateMachine()) {
+            Arrays.fill((long[]) Internals.read(Internals.read(ledgerOf(replica), "accounts"), "reserved"), 1L << 50);
+        }
+    }
+
+    private static Ledger ledgerOf(Replica replica) throws Exception {
+        return (Ledger)
+                Internals.read(Internals.read(Internals.division(replica).getStateMachine(), "state"), "ledger");
     }
 }

@@ -71,6 +71,9 @@ public final class TestCell implements AutoCloseable {
     final Map<Integer, RaftTuning> ownTuning = new HashMap<>();
     final Map<Integer, Policy> ownPolicy = new HashMap<>();
 
+    /** Any other that is found to have parted fails the test, so every test of a cell also looks for false alarms. */
+    final Set<Integer> mayPart = new HashSet<>();
+
     /** What an agent tells each replica that starts. */
     Position witnessed;
 
@@ -424,5 +427,9 @@ public final class TestCell implements AutoCloseable {
         stopAll();
         Arrays.stream(relays).forEach(from -> IOUtils.cleanup(null, from));
         leftBehind.forEach(relay -> IOUtils.cleanup(null, relay));
+        assertThat(IntStream.range(0, ports.length)
+                        .filter(replica -> Files.exists(folder(replica).resolve("parted"))))
+                .as("the replicas whose ledgers were replaced")
+                .isSubsetOf(mayPart);
     }
 }

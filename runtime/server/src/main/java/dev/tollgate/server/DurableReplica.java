@@ -44,6 +44,7 @@ public final class DurableReplica implements LocalReplica {
                 replica::events,
                 replica::find,
                 UsageIndex.BLOCK_SIZE);
+        replica.onHistoryReplaced(usage::forget);
         usage.start(() -> replica.obstacle() == null);
     }
 

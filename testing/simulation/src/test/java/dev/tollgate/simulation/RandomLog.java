@@ -176,9 +176,9 @@ final class RandomLog {
                 Map.of(site, 5000L),
                 null,
                 old != null && oneIn(9) ? (Long) 1000L : null,
-                old != null && oneIn(4) ? true : null,
+                (old != null && oneIn(4)) ? true : null,
                 null,
-                old != null && !estate.hasLevel(FeatureLevel.THREE) && oneIn(2) ? true : null);
+                (old != null && !estate.hasLevel(FeatureLevel.THREE) && oneIn(2)) ? true : null);
     }
 
     private Topology topology() {

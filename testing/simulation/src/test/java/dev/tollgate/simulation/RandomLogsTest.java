@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ledger follows from its log's bytes alone, whatever the log holds. {@code -Dlogs=N} tries more of them. */
@@ -61,6 +62,25 @@ class RandomLogsTest {
                 .get()
                 .asString()
                 .contains("at a follower");
+    }
+
+    /**
+     * Replicas of two releases compare their digests. If a figure of a released level changes, either the digest or a rule of
+     * that level has, and a rolling upgrade would part the replicas.
+     */
+    @ParameterizedTest
+    @CsvSource({"2, 51852511893017162", "3, 3897741128503865180", "4, -6240650401854648648"})
+    void aLogHasTheSameDigestInEveryProcessAndRelease(int level, long expected) {
+        long sum = 0;
+        for (long seed = 0; seed < 20; seed++) {
+            RandomLog log = new RandomLog(seed, level, level);
+            Ledger ledger = new Ledger(log.founding, new MemoryHistory());
+            for (int count = 0; count < BATCHES; count++) {
+                ledger.apply(log.next(ledger));
+                sum += ledger.digest();
+            }
+        }
+        assertThat(sum).isEqualTo(expected);
     }
 
     private static Optional<String> firstDifference(

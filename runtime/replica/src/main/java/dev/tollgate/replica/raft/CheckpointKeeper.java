@@ -40,6 +40,7 @@ final class CheckpointKeeper implements AutoCloseable {
     private final Scrub scrub;
     private final LedgerMachine machine;
     private final LocalLog log;
+    private final LedgerCheck ledgerCheck;
     private final Consumer<Throwable> onFault;
     private final Thread thread = Threads.named("checkpoint-keeper").newThread(this::run);
     private volatile long leadersFirstIndex;
@@ -51,11 +52,18 @@ final class CheckpointKeeper implements AutoCloseable {
     private boolean awaitingSave;
     private long nextScrubNanos = System.nanoTime();
 
-    CheckpointKeeper(Refill refill, Scrub scrub, LedgerMachine machine, LocalLog log, Consumer<Throwable> onFault) {
+    CheckpointKeeper(
+            Refill refill,
+            Scrub scrub,
+            LedgerMachine machine,
+            LocalLog log,
+            LedgerCheck ledgerCheck,
+            Consumer<Throwable> onFault) {
         this.refill = refill;
         this.scrub = scrub;
         this.machine = machine;
         this.log = log;
+        this.ledgerCheck = ledgerCheck;
         this.onFault = onFault;
     }
 
@@ -171,7 +179,11 @@ final class CheckpointKeeper implements AutoCloseable {
     private void run() {
         try {
             while (!closed) {
-                Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
+                Long overruledAt = machine.overruledAt();
+                Thread.sleep(
+                        isBehind()
+                                ? catchUp()
+                                : overruledAt != null ? rejoin(overruledAt) : damaged ? repair() : scrub());
             }
         } catch (InterruptedException | IOException | RuntimeException fault) {
             if (!closed) {
@@ -196,9 +208,28 @@ final class CheckpointKeeper implements AutoCloseable {
         return copied == null ? RETRY_MS : 0;
     }
 
+    /** Replaces a ledger that has parted from the cell's. */
+    private long rejoin(long index) throws IOException, InterruptedException {
+        synchronized (this) {
+            copied = null;
+            damaged = false;
+            awaitingSave = false;
+        }
+        String leader = ledgerCheck.servingLeader();
+        Checkpoint good = leader == null ? null : verified(refill.attemptFrom(leader, index));
+        if (good == null || !machine.replaceBy(good)) {
+            return RETRY_MS;
+        }
+        refill.discard();
+        return 0;
+    }
+
     /** Null if the other replicas failed it. */
     private @Nullable Checkpoint copy(long index) throws IOException, InterruptedException {
-        Checkpoint whole = refill.attempt(index, leader());
+        return verified(refill.attempt(index, leader()));
+    }
+
+    private @Nullable Checkpoint verified(@Nullable Checkpoint whole) throws IOException {
         if (whole == null) {
             return null;
         }

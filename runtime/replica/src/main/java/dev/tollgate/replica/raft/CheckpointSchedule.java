@@ -50,6 +50,10 @@ final class CheckpointSchedule {
         wanted = true;
     }
 
+    synchronized boolean isSaving() {
+        return saving;
+    }
+
     synchronized boolean owesOne() {
         return wanted || (saving && savingWanted);
     }

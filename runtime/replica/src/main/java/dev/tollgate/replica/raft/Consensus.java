@@ -53,6 +53,9 @@ public final class Consensus implements AutoCloseable {
 
         void leadChanged();
 
+        /** Events that were read here earlier may not be the cell's. */
+        void historyReplaced();
+
         /** A starting replica waits for a new entry, which this leader should write even if it has nothing to say. */
         void entryWanted();
 
@@ -178,13 +181,23 @@ public final class Consensus implements AutoCloseable {
     /** The term in which this replica leads, or {@link #NOT_LEADING}. */
     public long leadingTerm() {
         DivisionInfo info = engine.log.division().getInfo();
-        return info.isLeaderReady() && engine.participant.witnesses.satisfied() ? info.getCurrentTerm() : NOT_LEADING;
+        long term = info.getCurrentTerm();
+        boolean hasTheCellsLedger =
+                engine.participant.ledgerCheck.verdictIn(term).serves();
+        return info.isLeaderReady() && engine.participant.witnesses.satisfied() && hasTheCellsLedger
+                ? term
+                : NOT_LEADING;
     }
 
     /** Whether it has won an election, even if it has committed nothing yet. */
     public boolean elected() {
         DivisionInfo info = engine.log.division().getInfo();
-        return info.isLeader() && (engine.participant.witnesses.satisfied() || !info.isLeaderReady());
+        return info.isLeader()
+                && (engine.participant.witnesses.satisfied() || !info.isLeaderReady())
+                && !engine.participant
+                        .ledgerCheck
+                        .verdictIn(info.getCurrentTerm())
+                        .disputed();
     }
 
     /** Has this replica make way for one that is fit to lead, and not be handed the lead for a while. */
@@ -206,6 +219,7 @@ public final class Consensus implements AutoCloseable {
     public @Nullable String obstacle() {
         String copying = engine.keeper.obstacle();
         String obstacle = copying != null ? copying : engine.participant.obstacle();
+        obstacle = obstacle != null ? obstacle : engine.participant.ledgerCheck.obstacle();
         // An operator restarts what is ready, and a cell with most of its folders unsealed would wait for an override.
         return obstacle == null && engine.participant.awaitsSeal() ? "it has yet to seal its folder" : obstacle;
     }

@@ -42,7 +42,7 @@ final class Engine implements Closeable {
     private static final long SEAL_RENEWAL_MS = 1000;
 
     /** Each has a thread, since a hung disk holds up some. */
-    private static final int CHORES = 7;
+    private static final int CHORES = 8;
 
     /** What stays the same from one opening to the next. */
     record Setting(
@@ -92,12 +92,12 @@ final class Engine implements Closeable {
         RaftProperties properties = RatisSettings.of(data, setting.listen, tuning);
         Parameters parameters = new Parameters();
         machine = openSound(data, () -> new LedgerMachine(data, setting.founding, tuning, checkpoints, log, listener));
-        participant = new Participant(log, members, data, seal, checked, machine::terms, tuning, listener);
+        participant = new Participant(log, members, data, seal, checked, machine, tuning, listener);
         Function<String, ManagedChannel> dial = name -> RatisSettings.dial(addresses.target(name), tls);
         Refill refill =
                 new Refill(data, checkpoints, () -> participant.members().others(), dial);
         Scrub scrub = new Scrub(data, checkpoints, SCRUB_PAUSE_MS);
-        keeper = new CheckpointKeeper(refill, scrub, machine, log, listener::failed);
+        keeper = new CheckpointKeeper(refill, scrub, machine, log, participant.ledgerCheck, listener::failed);
         logKeeper = new LogKeeper(scrub, machine, log);
         standIn = new StandIn(participant, keeper, dial);
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper, tls), properties, parameters);
@@ -138,6 +138,7 @@ final class Engine implements Closeable {
         CheckQuorum checkQuorum = new CheckQuorum(log);
         watcher.execute(() -> repeat(() -> maintain(onStranger)));
         watcher.execute(() -> repeat(participant::watchLeader));
+        watcher.execute(() -> repeat(() -> participant.ledgerCheck.step(participant.members())));
         watcher.execute(() -> repeat(standIn::step));
         watcher.execute(() -> repeat(checkQuorum::step));
         watcher.execute(() -> repeat(() -> participant.watchFitness(isDamaged())));

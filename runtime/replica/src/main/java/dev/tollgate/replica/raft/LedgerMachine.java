@@ -1,5 +1,7 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
@@ -41,6 +43,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Applies committed batches to the ledger, and saves and restores it for Ratis. */
 final class LedgerMachine extends BaseStateMachine {
@@ -57,6 +60,7 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile boolean paused;
     private volatile long holdLogUntilNanos = System.nanoTime();
     private volatile @Nullable Checkpoint offered;
+    private volatile @Nullable Long overruledAt;
     private volatile Terms terms = Terms.NONE;
     private @Nullable Proposal appended;
 
@@ -68,8 +72,12 @@ final class LedgerMachine extends BaseStateMachine {
             DiskHistory history,
             Activity activity,
             Ledger ledger,
+            DigestTrail trail,
             CheckpointSchedule schedule,
             Proposal.Joiner pieces) {}
+
+    /** What a batch gave. {@code applied} is null if it was out of turn. */
+    private record Step(long epoch, int bytes, @Nullable Applied applied) {}
 
     LedgerMachine(
             DataFolder data,
@@ -93,21 +101,30 @@ final class LedgerMachine extends BaseStateMachine {
 
     private State load() throws IOException {
         Checkpoint latest = checkpoints.latest();
-        Snapshot snapshot = latest == null ? founding : latest.ledger();
         voters = latest == null ? null : latest.voters();
         terms = latest == null ? Terms.NONE : latest.terms();
-        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), latest, listener::failed);
-        CheckpointSchedule schedule = new CheckpointSchedule(tuning);
+        State loaded = open(latest);
         if (latest != null) {
-            storage.saved(latest.position());
-            schedule.saved(latest);
-            if (!latest.hasAllChecksums()) {
-                schedule.want();
-            }
             setLastAppliedTermIndex(RaftMessages.termIndex(latest.position()));
         }
-        Activity activity = new Activity(snapshot, latest == null ? null : latest.activity(), history);
-        return new State(history, activity, new Ledger(snapshot, activity), schedule, new Proposal.Joiner());
+        return loaded;
+    }
+
+    private State open(@Nullable Checkpoint from) throws IOException {
+        Snapshot snapshot = from == null ? founding : from.ledger();
+        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, listener::failed);
+        CheckpointSchedule schedule = new CheckpointSchedule(tuning);
+        if (from != null) {
+            storage.saved(from.position());
+            schedule.saved(from);
+            if (!from.hasAllChecksums()) {
+                schedule.want();
+            }
+        }
+        Activity activity = new Activity(snapshot, from == null ? null : from.activity(), history);
+        Ledger ledger = new Ledger(snapshot, activity);
+        DigestTrail trail = new DigestTrail(from == null ? Position.NONE : from.position(), ledger);
+        return new State(history, activity, ledger, trail, schedule, new Proposal.Joiner());
     }
 
     /** Ratis calls this just before it loads its log. */
@@ -119,6 +136,10 @@ final class LedgerMachine extends BaseStateMachine {
 
     Activity activity() {
         return state.activity;
+    }
+
+    DigestTrail trail() {
+        return state.trail;
     }
 
     Terms terms() {
@@ -175,28 +196,103 @@ final class LedgerMachine extends BaseStateMachine {
         State now = state;
         Position position = new Position(entry.getTerm(), entry.getIndex());
         terms = terms.with(position, LoggedTerms.stampOf(entry));
-        ByteString bytes = now.pieces.add(entry.getStateMachineLogEntry().getLogData());
-        if (bytes == null) {
-            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-            return;
-        }
-        // The leader decodes its own batch too, since the object may hold what the bytes do not.
-        Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
-        Applied applied = now.ledger.apply(batch);
-        now.history.endBatch();
-        if (now.ledger.hasLevel(FeatureLevel.TWO)) {
+        Step step = advance(now, entry);
+        if (step != null && now.ledger.hasLevel(FeatureLevel.TWO)) {
             terms = terms.withOrigin(LoggedTerms.stampOf(entry));
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        if (step == null) {
+            return;
+        }
+        Applied applied = step.applied;
         if (applied == null) {
-            listener.lost(batch.epoch());
+            listener.lost(step.epoch);
         } else {
-            now.activity.applied(batch);
             otherSites.follow(applied.books().estate(), applied.books()::fenced);
             listener.applied(applied);
         }
-        if (now.schedule.applied(bytes.size())) {
+        if (overruledAt == null && now.schedule.applied(step.bytes)) {
             checkpoint(now, position);
+        }
+    }
+
+    /** Null unless the entry completes a batch. */
+    private static @Nullable Step advance(State now, LogEntryProto entry) {
+        ByteString bytes = entry.hasStateMachineLogEntry()
+                ? now.pieces.add(entry.getStateMachineLogEntry().getLogData())
+                : null;
+        Step step = null;
+        if (bytes != null) {
+            // The leader decodes its own batch too, since the object may hold what the bytes do not.
+            Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
+            step = new Step(batch.epoch(), bytes.size(), now.ledger.apply(batch));
+            now.history.endBatch();
+            if (step.applied != null) {
+                now.activity.applied(batch);
+            }
+        }
+        now.trail.add(new Position(entry.getTerm(), entry.getIndex()), now.ledger);
+        return step;
+    }
+
+    /** Ratis calls this for the entries that are its own. */
+    @Override
+    public synchronized void notifyTermIndexUpdated(long term, long index) {
+        if (!paused) {
+            state.trail.add(new Position(term, index), state.ledger);
+        }
+        super.notifyTermIndexUpdated(term, index);
+    }
+
+    /**
+     * Gives up the ledger with that trail. It takes one last checkpoint, since the one that replaces it must be the latest.
+     * False if it has been given up already.
+     */
+    synchronized boolean overrule(DigestTrail parted) {
+        if (overruledAt != null || paused || !parted.equals(state.trail)) {
+            return false;
+        }
+        checkpointNow();
+        overruledAt = getLastAppliedTermIndex().getIndex();
+        return true;
+    }
+
+    /** Null unless the ledger has been given up. Then the index that the checkpoint which replaces it must reach. */
+    @Nullable
+    Long overruledAt() {
+        return overruledAt;
+    }
+
+    /**
+     * Takes another replica's ledger and history, and applies the entries since then again. The log and the vote stay, so
+     * even most of a cell may do this at once. False if it must be tried again.
+     */
+    synchronized boolean replaceBy(Checkpoint good) throws IOException {
+        long applied = getLastAppliedTermIndex().getIndex();
+        long from = good.position().index();
+        if (paused
+                || state.schedule.isSaving()
+                || from > applied
+                || from < log.checkpointed().index()) {
+            return false;
+        }
+        state.history.close();
+        checkpoints.keepAsParted();
+        state = open(checkpoints.adopt(good.folder(), good.position()));
+        checkpoints.dropAllBut(1);
+        for (long index = from + 1; index <= applied; index++) {
+            advance(state, requireNonNull(log.division().getRaftLog().get(index)));
+        }
+        rejoined();
+        return true;
+    }
+
+    private void rejoined() {
+        if (overruledAt != null) {
+            listener.historyReplaced();
+            overruledAt = null;
+            LoggerFactory.getLogger(LedgerMachine.class)
+                    .warn("The parted ledger has been replaced. See docs/runbook.md.");
         }
     }
 
@@ -215,7 +311,11 @@ final class LedgerMachine extends BaseStateMachine {
         State now = state;
         Position applied = RaftMessages.position(getLastAppliedTermIndex());
         boolean betweenEntries = now.pieces.isBetweenBatches() && (voters == null || voters.index() <= applied.index());
-        if (!paused && betweenEntries && !applied.equals(Position.NONE) && now.schedule.begin()) {
+        if (!paused
+                && overruledAt == null
+                && betweenEntries
+                && !applied.equals(Position.NONE)
+                && now.schedule.begin()) {
             now.history.endBatch();
             checkpoint(now, applied);
         }
@@ -292,6 +392,7 @@ final class LedgerMachine extends BaseStateMachine {
             listener.failed(fault);
             throw fault;
         }
+        rejoined();
         paused = false;
     }
 

@@ -28,6 +28,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
+     * @param ledger null from release 0.4.0 or earlier
      */
     record Details(
             boolean leads,
@@ -42,7 +43,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             @Nullable String founding,
             long origin,
             @Nullable Terms terms,
-            @Nullable List<Position> tailTerms) {}
+            @Nullable List<Position> tailTerms,
+            LedgerCheck.@Nullable Report ledger) {}
 
     /**
      * How far the restart rule lets it take part.

@@ -50,8 +50,18 @@ public final class Refill {
      * @throws IOException if this replica's own disk fails
      */
     public @Nullable Checkpoint attempt(long index, @Nullable String leader) throws IOException, InterruptedException {
+        return attemptAmong(others.get(), index, leader);
+    }
+
+    /** Likewise, where no other replica's will do. */
+    public @Nullable Checkpoint attemptFrom(String source, long index) throws IOException, InterruptedException {
+        return attemptAmong(List.of(source), index, source);
+    }
+
+    private @Nullable Checkpoint attemptAmong(List<String> names, long index, @Nullable String leader)
+            throws IOException, InterruptedException {
         String group = data.identity().group().toString();
-        List<RefillSource> sources = others.get().stream()
+        List<RefillSource> sources = names.stream()
                 .map(name -> new RefillSource(name, dial.apply(name), group))
                 .toList();
         try {

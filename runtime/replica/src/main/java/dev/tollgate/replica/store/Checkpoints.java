@@ -79,6 +79,18 @@ public final class Checkpoints {
         return adopted;
     }
 
+    /** Keeps the latest for the operator, unless one is kept already. It may be the only record of some answers. */
+    public synchronized void keepAsParted() throws IOException {
+        Checkpoint latest = latest();
+        if (latest != null && !Files.exists(data.parted())) {
+            Path links = Files.createTempDirectory(data.scratch(), "parted");
+            for (Path file : latest.files()) {
+                Files.createLink(links.resolve(file.getFileName()), file);
+            }
+            Folders.publish(links, data.parted());
+        }
+    }
+
     /** The repair of a damaged one, in a cell that has logged nothing since. */
     private synchronized void replace(Path whole, Position position) throws IOException {
         Folders.syncAll(whole);

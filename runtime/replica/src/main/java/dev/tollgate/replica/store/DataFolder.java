@@ -189,6 +189,11 @@ public record DataFolder(Path root, Identity identity) {
         return root.resolve("incoming");
     }
 
+    /** The last checkpoint of a ledger that had parted from its cell's. */
+    Path parted() {
+        return root.resolve("parted");
+    }
+
     /** Marks a backup, until a replica that was started on it has caught up. */
     public Path backupMark() {
         return root.resolve("backup");

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class UsageIndex implements AutoCloseable {
     /** Kept until its last page is read, so that each page need not sum its edges again. */
     private @Nullable Report unfinished;
 
+    private final AtomicBoolean outdated = new AtomicBoolean();
     private volatile boolean closed;
 
     public UsageIndex(Path folder, Events history, Decisions decisions, int blockSize) {
@@ -91,6 +93,11 @@ public final class UsageIndex implements AutoCloseable {
             startAgain(damage.toString());
             return null;
         }
+    }
+
+    /** Has the blocks made again, since any of their events may have changed. It does not wait. */
+    public void forget() {
+        outdated.set(true);
     }
 
     @Override
@@ -148,6 +155,9 @@ public final class UsageIndex implements AutoCloseable {
     private AccountTable table() {
         if (closed) {
             throw new IllegalStateException("The replica is stopping.");
+        }
+        if (outdated.getAndSet(false)) {
+            return startAgain("the history was replaced");
         }
         if (table != null) {
             return table;

@@ -55,6 +55,7 @@ public final class TwinLedgers {
             int before = events.size();
             compare(twin, "result", applied, twin.ledger.apply(decoded), found);
             compare(twin, "events", freshEvents, events.subList(before, events.size()), found);
+            compare(twin, "digest", running.digest(), twin.ledger.digest(), found);
             if (due) {
                 compare(twin, "ledger", running, twin.ledger, found);
             }
@@ -63,6 +64,7 @@ public final class TwinLedgers {
         if (due) {
             restored = twin(restored.kind, restoring.apply(readBack(running.snapshot(), Snapshot.class)));
             compare(restored, "ledger", running, restored.ledger, found);
+            compare(restored, "digest", running.digest(), restored.ledger.digest(), found);
         }
         return found.isEmpty() ? null : found.get(0);
     }

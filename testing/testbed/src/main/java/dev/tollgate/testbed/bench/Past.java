@@ -112,6 +112,7 @@ final class Past {
                             empty.log().epoch(),
                             0,
                             new Tally(1 + 2 * count, count, 0),
+                            0,
                             empty.log().progress()),
                     empty.topology(),
                     empty.queries(),

@@ -1,0 +1,103 @@
+package dev.tollgate.ledger;
+
+import dev.tollgate.model.Event;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of {@link Ledger#digest}. Replicas of two releases compare these, so they are a wire format: what they cover
+ * may change only with the feature level. They use no encoding and no identity, and add up whatever has no order.
+ */
+final class Digests {
+    private Digests() {}
+
+    /** It depends on the order. Each step is SplitMix64's. */
+    static long of(long... values) {
+        long digest = 0;
+        for (long value : values) {
+            digest = (digest ^ value) + 0x9e3779b97f4a7c15L;
+            digest = (digest ^ (digest >>> 30)) * 0xbf58476d1ce4e5b9L;
+            digest = (digest ^ (digest >>> 27)) * 0x94d049bb133111ebL;
+            digest ^= digest >>> 31;
+        }
+        return digest;
+    }
+
+    /** One term of a sum. An amount of zero is the same as none. */
+    static long ofAmount(long key, long amount) {
+        return amount == 0 ? 0 : of(key, amount);
+    }
+
+    static long ofAmounts(long[] byIndex) {
+        long sum = 0;
+        for (int index = 0; index < byIndex.length; index++) {
+            sum += ofAmount(index, byIndex[index]);
+        }
+        return sum;
+    }
+
+    static <V> long ofAmounts(Map<Integer, V> byIndex, ToLongFunction<V> amount) {
+        long sum = 0;
+        for (Map.Entry<Integer, V> entry : byIndex.entrySet()) {
+            sum += ofAmount(entry.getKey(), amount.applyAsLong(entry.getValue()));
+        }
+        return sum;
+    }
+
+    static long ofLease(Snapshot.HeldLease lease) {
+        Transfer transfer = lease.transfer();
+        return of(
+                lease.id().hashCode(),
+                ofClaims(lease.claims()),
+                lease.lengthMs(),
+                lease.deadlineMs(),
+                lease.pinnedMs(),
+                ofClaims(lease.onShares()),
+                ofResumption(lease.resumption()),
+                transfer == null
+                        ? 0
+                        : of(transfer.microUsd(), transfer.fromMs(), transfer.fromDateMs(), transfer.lengthMs()));
+    }
+
+    static long ofTerms(Terms terms) {
+        return of(
+                ofAmounts(terms.granted(), term -> of(term.atMs(), term.lapses(), term.lapsedToMs())),
+                ofAmounts(terms.lapsesHeard(), lapses -> lapses),
+                ofAmounts(terms.shares(), share -> of(share.open(), share.claimed())),
+                ofAmounts(terms.heirs(), heir -> heir + 1L));
+    }
+
+    /** Without the query and the decision, which are the log's own bytes. */
+    static long ofEvent(Event event) {
+        if (event instanceof Event.Admit admit) {
+            return of(1, admit.id().hashCode());
+        } else if (event instanceof Event.Reject reject) {
+            return of(2, reject.id().hashCode());
+        } else if (event instanceof Event.Release release) {
+            return of(3, release.id().hashCode(), release.cause().name().hashCode());
+        } else if (event instanceof Event.Loan loan) {
+            return of(4, loan.resource().hashCode(), loan.borrower().hashCode(), loan.lent(), loan.returned());
+        }
+        return event instanceof Event.Capacity capacity
+                ? of(5, capacity.resource().hashCode(), capacity.capacity())
+                : 0;
+    }
+
+    private static long ofResumption(Snapshot.@Nullable Resumption last) {
+        return last == null
+                ? 0
+                : of(
+                        last.names().hashCode(),
+                        last.aloneAtMs(),
+                        last.previous() == null ? 0 : last.previous().othersUntilMs());
+    }
+
+    private static long ofClaims(Claims claims) {
+        long sum = 0;
+        for (int claim = 0; claim < claims.size(); claim++) {
+            sum += ofAmount(claims.resources()[claim], claims.amounts()[claim]);
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.replica.raft.DigestTrail.Mark;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader has found of the other replicas' ledgers in its term, and which ledger is therefore the cell's. The aim is
+ * to keep the one whose answers clients have had. journal/replicas-compare-ledgers.md argues for each rule.
+ */
+final class Findings {
+    /**
+     * @param serves whether the leader may answer
+     * @param overruled those that must replace their ledgers by the leader's
+     * @param heir one that should lead instead
+     * @param disputed it does not serve, and not merely because it has yet to hear from the others
+     */
+    record Verdict(
+            long term,
+            boolean serves,
+            List<String> overruled,
+            @Nullable String heir,
+            boolean disputed) {
+        static final Verdict NONE = new Verdict(-1, false, List.of(), null, false);
+    }
+
+    private record Difference(String name, Mark theirs, long moreAdmitted) {}
+
+    final long term;
+
+    /** None of these has anything to keep that the leader lacks. One that parts later in the term has not answered since. */
+    private final Set<String> backers = new HashSet<>();
+
+    private final Set<String> olderReleases = new HashSet<>();
+    private final Map<String, Difference> differences = new TreeMap<>();
+
+    /** Those that have the leader's ledger, and were told by an earlier leader to replace it. */
+    private final Set<String> overruledTwins = new HashSet<>();
+
+    private boolean hasServed;
+
+    Findings(long term, String self) {
+        this.term = term;
+        backers.add(self);
+    }
+
+    /** {@code overruled}: a leader has told that replica to replace this ledger. */
+    void compared(String name, Mark own, Mark theirs, boolean overruled) {
+        olderReleases.remove(name);
+        boolean same = own.digest() == theirs.digest();
+        if (same) {
+            differences.remove(name);
+        } else {
+            differences.put(name, new Difference(name, theirs, theirs.admitted() - own.admitted()));
+        }
+        if (same && overruled) {
+            overruledTwins.add(name);
+        } else {
+            overruledTwins.remove(name);
+        }
+        if (same || overruled || theirs.admitted() < own.admitted()) {
+            backers.add(name);
+        }
+    }
+
+    /** It tells no digest. */
+    void runsAnOlderRelease(String name) {
+        differences.remove(name);
+        olderReleases.add(name);
+    }
+
+    void isSilent(String name) {
+        differences.remove(name);
+    }
+
+    Verdict judge(Collection<String> voters) {
+        List<Difference> rivals = differences.values().stream()
+                .filter(other -> voters.contains(other.name) && !backers.contains(other.name))
+                .toList();
+        long backing = count(voters, backers::contains);
+        long older = count(voters, name -> olderReleases.contains(name) && !backers.contains(name));
+        long unheard = voters.size() - backing - older - rivals.size();
+        boolean doubted = !overruledTwins.isEmpty() && !hasServed;
+
+        long mostAgainst = unheard;
+        for (Difference rival : rivals) {
+            long alike = count(rivals, other -> other.theirs.digest() == rival.theirs.digest());
+            if (doubted || rival.moreAdmitted > 0 || alike > backing + older + unheard) {
+                return new Verdict(term, false, List.of(), rival.name, true);
+            }
+            long perhapsAlike = count(
+                    rivals,
+                    other -> other.theirs.digest() == rival.theirs.digest()
+                            || !other.theirs.position().equals(rival.theirs.position()));
+            mostAgainst = Math.max(mostAgainst, perhapsAlike + unheard);
+        }
+        boolean serves = doubted ? unheard == 0 : (hasServed && rivals.isEmpty()) || backing + older >= mostAgainst;
+        hasServed |= serves;
+        boolean prevails = backing >= mostAgainst + older;
+        List<String> overruled = differences.keySet().stream()
+                .filter(name -> serves && (prevails || backers.contains(name)))
+                .toList();
+        return new Verdict(term, serves, overruled, null, !serves && (doubted || !rivals.isEmpty()));
+    }
+
+    private static <T> long count(Collection<T> all, Predicate<T> test) {
+        return all.stream().filter(test).count();
+    }
+}

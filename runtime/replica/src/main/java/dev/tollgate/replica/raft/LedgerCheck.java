@@ -1,0 +1,187 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.replica.raft.DigestTrail.Mark;
+import dev.tollgate.replica.raft.Findings.Verdict;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raft makes the logs equal, but a bug can still make the ledgers differ. So replicas compare digests in their polls. A new
+ * leader answers only once its {@link Findings} allow it, and a follower that it overrules copies the leader's ledger.
+ */
+final class LedgerCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerCheck.class);
+
+    /** Short, since each election waits for a step. */
+    private static final long STEP_MS = 20;
+
+    private static final long TRANSFER_MS = 3000;
+
+    /**
+     * What a replica tells of its ledger. The fields travel by their names.
+     *
+     * @param serves it leads, and may answer
+     * @param overruled if so, the followers whose ledgers must give way to its own
+     * @param needsCheckpoint null unless it has been overruled. Then the index that the leader's checkpoint must reach.
+     */
+    record Report(
+            Mark mark,
+            boolean serves,
+            List<String> overruled,
+            @Nullable Long needsCheckpoint) {}
+
+    private final LocalLog log;
+    private final LedgerMachine machine;
+    private final StatusPoller poller;
+    private final Consensus.Listener listener;
+    private Findings findings = new Findings(Verdict.NONE.term(), "");
+    private volatile Verdict verdict = Verdict.NONE;
+    private volatile @Nullable String servingLeader;
+    private volatile boolean differsFromLeader;
+    private boolean hasMatchedLeader;
+    private long nextTransferNanos = System.nanoTime();
+
+    LedgerCheck(LocalLog log, LedgerMachine machine, StatusPoller poller, Consensus.Listener listener) {
+        this.log = log;
+        this.machine = machine;
+        this.poller = poller;
+        this.listener = listener;
+    }
+
+    /** The latest on this replica's lead in that term. */
+    Verdict verdictIn(long term) {
+        Verdict latest = verdict;
+        return latest.term() == term ? latest : Verdict.NONE;
+    }
+
+    Report report() {
+        Verdict own = log.leads() ? verdictIn(log.term()) : Verdict.NONE;
+        // In this order, so that an overruled ledger's mark never goes out without that word.
+        Long needed = machine.overruledAt();
+        return new Report(machine.trail().latest(), own.serves(), own.overruled(), needed);
+    }
+
+    /** The other replica whose ledger is the cell's, if one is known. */
+    @Nullable
+    String servingLeader() {
+        return servingLeader;
+    }
+
+    /** Why this replica's ledger may not be used, or null. */
+    @Nullable
+    String obstacle() {
+        if (machine.overruledAt() != null) {
+            return "its ledger has parted from its cell's, and it "
+                    + (servingLeader == null ? "waits for a leader to copy from" : "is copying the leader's");
+        } else if (log.leads()) {
+            return verdictIn(log.term()).disputed()
+                    ? "the cell's ledgers differ, and too few of the replicas that answer share this one's"
+                    : null;
+        }
+        return differsFromLeader ? "its ledger differs from the leader's" : null;
+    }
+
+    /** Returns the milliseconds until the next step. */
+    long step(Members members) throws IOException {
+        long term = log.term();
+        RaftPeerId leader = log.division().getInfo().getLeaderId();
+        if (leader != null && members.others().contains(leader.toString())) {
+            follow(leader.toString(), members.self(), term);
+        } else {
+            servingLeader = null;
+            differsFromLeader = false;
+            if (log.division().getInfo().isLeaderReady() && log.term() == term) {
+                lead(members, term);
+            }
+        }
+        return STEP_MS;
+    }
+
+    private void lead(Members members, long term) throws IOException {
+        if (findings.term != term) {
+            findings = new Findings(term, members.self());
+        }
+        members.others().forEach(other -> examine(other, term));
+        Verdict before = verdict;
+        Verdict now = findings.judge(Set.copyOf(log.voters()));
+        verdict = now;
+        if (!now.equals(before)) {
+            listener.leadChanged();
+        }
+        (now.serves() ? now.overruled() : members.others()).forEach(poller::poll);
+        if (now.heir() != null && System.nanoTime() - nextTransferNanos >= 0) {
+            nextTransferNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TRANSFER_MS);
+            LOG.error("This replica's ledger differs from that of {}, which takes the lead.", now.heir());
+            log.transferLeadership(now.heir(), TRANSFER_MS);
+        }
+    }
+
+    private void examine(String other, long term) {
+        PeerStatus status = latestStatus(other);
+        Report report = status == null ? null : status.details().ledger();
+        if (status == null) {
+            findings.isSilent(other);
+        } else if (report == null) {
+            findings.runsAnOlderRelease(other);
+        } else {
+            Long needed = report.needsCheckpoint;
+            Mark own = counterpartOf(report.mark, term);
+            if (own != null) {
+                findings.compared(other, own, report.mark, needed != null);
+            }
+            if (needed != null
+                    && needed > log.checkpointed().index()
+                    && needed <= log.applied().index()) {
+                machine.checkpointNow();
+            }
+        }
+    }
+
+    private void follow(String leader, String self, long term) {
+        PeerStatus status = latestStatus(leader);
+        Report report = status == null ? null : status.details().ledger();
+        boolean serves = status != null && status.term() == term && report != null && report.serves;
+        servingLeader = serves ? leader : null;
+        DigestTrail trail = machine.trail();
+        Mark own = report != null && serves ? counterpartOf(report.mark, term) : null;
+        if (report != null && own != null) {
+            differsFromLeader = own.digest() != report.mark.digest();
+            hasMatchedLeader = !differsFromLeader;
+            if (differsFromLeader && report.overruled.contains(self) && machine.overrule(trail)) {
+                LOG.error(
+                        "This replica's ledger has parted from its cell's: it has {}, and {} has {}. It does not lead until it has copied the leader's.",
+                        own,
+                        leader,
+                        report.mark);
+            }
+        }
+        if (!serves) {
+            differsFromLeader = false;
+        }
+        boolean olderRelease = status != null && report == null;
+        if ((!hasMatchedLeader || machine.overruledAt() != null) && !olderRelease) {
+            poller.poll(leader);
+        }
+    }
+
+    /** Null unless the two can be compared. A ledger that has yet to apply all the earlier terms may still part. */
+    private @Nullable Mark counterpartOf(Mark theirs, long term) {
+        DigestTrail trail = machine.trail();
+        Mark latest = trail.latest();
+        if (latest.digest() == theirs.digest()) {
+            return latest;
+        }
+        return theirs.position().term() == term ? trail.at(theirs.position()) : null;
+    }
+
+    private @Nullable PeerStatus latestStatus(String name) {
+        StatusPoller.Poll poll = poller.latest(name);
+        return poll == null ? null : poll.status();
+    }
+}
