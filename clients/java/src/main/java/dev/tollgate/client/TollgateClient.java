@@ -6,6 +6,7 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the thread that also renews the leases, so whatever blocks belongs in a stage with an executor of its own.
  */
 public final class TollgateClient implements AutoCloseable {
-    /** Nobody can resume a query under a name with a space. */
-    private static final String NO_NAME = "no name";
 
     private static final int EVENTS_PER_PAGE = 5000;
 
@@ -131,7 +130,7 @@ public final class TollgateClient implements AutoCloseable {
     /** Ends nothing that another holder has resumed, however late it arrives. The name is null for a shared query. */
     CompletableFuture<QueryRecord> endAs(@Nullable String holder, Op op, String id, @Nullable Actual actual) {
         return dispatcher
-                .ask(Call.ending(op, id, actual, holder == null ? NO_NAME : holder))
+                .ask(Call.ending(op, id, actual, holder == null ? Holder.NO_NAME : holder))
                 .thenApply(Reply::anyRecord);
     }
 

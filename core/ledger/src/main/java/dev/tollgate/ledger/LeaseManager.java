@@ -117,11 +117,10 @@ final class LeaseManager {
             return null;
         }
         String name = submitterOf(old);
-        String nextName = next.labels().get(Holder.LABEL);
-        if (name != null) {
-            return List.of(name, requireNonNullElse(nextName, name));
+        if (name == null && accounts.estate().has(Capability.KNOWN_HOLDERS)) {
+            name = Holder.NO_NAME;
         }
-        return nextName != null && accounts.estate().has(Capability.KNOWN_HOLDERS) ? List.of(nextName) : null;
+        return name == null ? null : List.of(name, next.labels().getOrDefault(Holder.LABEL, name));
     }
 
     private @Nullable String submitterOf(Leases.Held held) {

@@ -7,6 +7,7 @@ import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Holder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -174,7 +175,9 @@ final class ReplacedLeases {
     boolean isAnothers(String id, String holder) {
         List<String> names = holderNames.get(id);
         return names == null
-                ? byId.containsKey(id) && accounts.estate().has(Capability.KNOWN_HOLDERS)
+                ? byId.containsKey(id)
+                        && !holder.equals(Holder.NO_NAME)
+                        && accounts.estate().has(Capability.KNOWN_HOLDERS)
                 : !names.contains(holder);
     }
 

@@ -170,8 +170,8 @@ public record Snapshot(
      *
      * @param successor the latest in its line of replacements
      * @param resumedUntilMs only {@link LevelTwoPromises} uses it
-     * @param holderNames the names under which its holder submitted it and its replacement. Null if it was resumed, if
-     *     neither bore a name, or if it was replaced below level 3. Below level 4, also if it bore none itself.
+     * @param holderNames the names under which its holder submitted it and its replacement. Null if it was resumed, was
+     *     replaced below level 3, or bore no name and was replaced below level 4.
      * @param staleShares null unless its line counts another part of the standing shares for the successor than that rests
      *     on, as it may before {@link Capability#SHARES_BY_LINE}
      */

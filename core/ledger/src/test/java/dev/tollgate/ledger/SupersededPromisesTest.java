@@ -27,6 +27,7 @@ class SupersededPromisesTest {
         an ending with no name speaks for the holder  | a | less:r:a complete:q                       | 20
         no name speaks for a query that bore none     |   | less:r complete:q:b cancel:q:b            | 60
         nor a stranger's, if its replacement has one  |   | less:r:a complete:q:b cancel:q:b          | 60
+        a shared query's client frees its room        |   | less:r:a complete:q:no_name               | 20
         a plain query goes by its replacement's name  |   | less:r:a complete:q:a                     | 20
         the old promise has not quite run out         | a | 50 less:r:a 49 renew:r                    | 60
         the old promise runs out                      | a | 50 less:r:a 51                            | 20
@@ -101,7 +102,7 @@ class SupersededPromisesTest {
         String last = "q";
         for (String step : steps.split(" ", -1)) {
             String[] words = step.split(":", -1);
-            String holder = words.length > 2 ? words[2] : null;
+            String holder = words.length > 2 ? words[2].replace('_', ' ') : null;
             switch (words[0]) {
                 case "renew" -> cells.apply(new Entry.Renew(words[1]));
                 case "resume" -> cells.apply(new Entry.Resume(words[1], holder));
