@@ -1,14 +1,13 @@
-# DV3. A stopped caller's withdrawal ends the lease of another caller that is running
+# DV3. A stopped caller's withdrawal ended the lease of another caller that was running
 
-Status: open
+Status: fixed
 
-B's submit is lost on its way, and B gets SIGTERM. It reads 404, and sends `cancel` under its own name, which takes 2 s to arrive. Meanwhile A reserves the same ID, and runs.
-A's lease is cancelled, its 90 of 100 cores go to another tenant, and A runs on until its next renewal. Python and `run` both do it.
+Found by a tester that was a model. B's submit was lost, and B was stopped. It read 404, and cancelled under its own name. Meanwhile A had been admitted under that ID. A's cores went to another tenant while it ran.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** The ledger compared names only on a lease that had been resumed. The clients made up for that with a read before the cancellation, which is a race.
 
-**Cause.** The clients read, and then cancel. For a lease that nobody has resumed, `LeaseManager` takes any name.
+**Fix.** From `Capability.KNOWN_HOLDERS` on, a named ending of such a lease acts only under the name in its label. `no name`, which the Java client gives for a lease that it shares, still passes.
 
-**Right.** A's lease stays held, since its label names another holder than the cancel does. No fix was tried.
+**Cost.** A program that ends its query under a name which it did not put in the label now leaves the lease to expire.
 
-**Expected failure.** `testing/bugs/run --scripts DV3` shows it.
+**Test.** `SupersededPromisesTest`, in the rows about strangers.

@@ -1,13 +1,16 @@
-# KN28. Around an election, a stopped duplicate cancels the first run's query
+# KN28. Around an election, a stopped duplicate cancelled the first run's query
 
-Status: open
+Status: fixed
 
-Two `run`s of one ID both wait. The leader dies, and the duplicate is stopped 0.15 to 0.6 s later. In 7 of 8 such pairs the first one's query was rejected as `cancelled`, so the job ran nowhere.
+[CL16](bug-CL16-duplicate-cancels-the-first.md) left it, and a tester that was a model showed it: 7 of 8 waiting `run`s were rejected when their duplicates were stopped just after the leader's death.
 
-**Found by** a model's reading. A tester that was a model then showed it on real processes.
+**Cause.** A cancellation rejected an undecided ID, whoever's name it bore. The clients first read whose query waits, but a new leader knows no waiter, and may hear the duplicate first.
 
-**Cause.** The new leader does not know the ID yet, so the duplicate's `Withdrawals` reads 404, takes the ID for its own, and cancels it. It is the rest of [CL16](bug-CL16-duplicate-cancels-the-first.md).
+**Fix.** The leader decides, in `Withdrawals`. A named cancellation leaves another holder's query in line. While another holder asks for the ID, or may have yet to ask a new leader, it only takes back the caller's own submit, and gets 429.
+A new leader allows the 5 s that any waiter has to repeat its request.
 
-**Right.** A stopped caller cancels only its own query. No fix was tried.
+**What lost.** Never rejecting the ID for a named cancellation. A late submit would then be admitted for nobody, unless the ledger kept every withdrawn name.
 
-**Expected failure.** `testing/bugs/run --scripts KN28`. That script has not yet been seen to show it in its present form.
+**Cost.** A caller that is stopped just after an election takes up to 5 s longer to leave. A first holder that cannot reach the new leader within 5 s counts as gone, as it would for its place in line.
+
+**Test.** `WithdrawalsTest`.

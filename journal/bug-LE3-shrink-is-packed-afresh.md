@@ -1,13 +1,13 @@
-# LE3. A shrink of a query with many unsplittable inputs is refused
+# LE3. A shrink of a query with many unsplittable inputs was refused
 
-Status: open
+Status: fixed
 
-A query has 24 unsplittable inputs at six sites, which then drain. It is replaced by the same query, less its smallest input. 5 of 120 such shrinks got `no_capacity`.
+Found by a tester that was a model. On draining sites, a query of 24 unsplittable inputs dropped its smallest. In 5 of 120 cases that was `no_capacity`.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** The old room was searched afresh, which is a nearly exact packing problem. The old placement was never tried.
 
-**Cause.** `ShrinkPlanner` searches the old room afresh, which is a nearly exact packing problem, and never tries the old placement.
+**Fix.** If that search fails, `KeptInPlace` ties each unsplittable input that the replacement keeps, whole or smaller, to its old copy and site, and the planner tries again.
 
-**Right.** It is admitted, since the old placement less that input is a shrink. No fix was tried.
+**Cost.** Such a replacement reads the old query from the history, and is planned once more.
 
-**Expected failure.** `testing/bugs/run --scripts LE3` shows it.
+**Test.** `TightShrinksTest`.

@@ -1,13 +1,16 @@
-# LE5. A replaced query's `actual` figures are dropped
+# LE5. A replaced query's `actual` figures were dropped
 
-Status: open
+Status: fixed
 
-A query is replaced. The old ID is completed with an `actual` of 900 GB, and the new one with 100. Both get 200, and `usage` reports 100 GB.
+Found by a tester that was a model. The old ID was completed with 900 GB and the new one with 100. Both got 200, and usage reported 100.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** Figures travel in the release event, and a replaced query's is written at the replacement, before its holder completes it.
 
-**Cause.** The release is written at the replacement, and `LeaseManager` ignores the later `actual`.
+**Fix.** From `Capability.REPORTS_OF_REPLACED_QUERIES` on, the completion that frees the old room writes a `report` event, which usage adds up. That happens once, so a repeat counts nothing twice.
+As with any lease, figures that come after its time has run out are not kept.
 
-**Right.** 1,000 GB. No fix was tried.
+**What lost.** Writing the release later would have changed what the audit and every reader of events rely on.
 
-**Expected failure.** `testing/bugs/run --scripts LE5` shows it.
+**Cost.** Readers of `/v1/events` meet a new type. The command line of 0.4.0 cannot read a history that has one.
+
+**Test.** `SupersededPromisesTest.aReplacedQuerysFiguresAreKeptOnce`, and `MeterTest.figuresThatAreReportedAfterTheReleaseCount`.

@@ -1,12 +1,12 @@
-# NEW512: A resume can wait out a replaced lease that its holder has ended
+# NEW512. A resume waited out a replaced lease that its holder had ended
 
-Status: open
+Status: fixed
 
-Found by a tester that was a model. A holds a query with a lease of an hour, and replaces it by one with a lease of 10 s. B resumes the replacement before A has completed the old ID.
-A then ends both under its own name. B still waits for an hour, and the room stays reserved and idle. Nothing is overbooked.
+Found by a tester that was a model. A held a query with a lease of an hour, and replaced it by one with a lease of 10 s. B resumed the replacement before A had completed the old ID.
+A then ended both under its own name. B still waited for an hour, and the room stayed reserved and idle. Nothing was overbooked.
 
-**Cause.** `LeaseManager.resumedBy` copies the replaced leases' deadlines into the resumption, and ending one of them does not lower that copy.
+**Cause.** `LeaseManager.resumedBy` copied the replaced leases' deadlines into the resumption, and ending one of them did not lower that copy.
 
-**Cure, not tried.** Work the wait out from the replaced leases that are still kept, in place of storing it.
+**Fix.** From `Capability.KNOWN_HOLDERS` on, a resumption keeps the promises to earlier holders apart. The wait is worked out again from them, and from the replaced leases that are still kept, at each ending.
 
-**Test.** The expected failure in the ledger's `SupersededPromisesTest`.
+**Test.** `SupersededPromisesTest`, in the rows in which a replaced query is given up.

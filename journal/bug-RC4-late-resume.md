@@ -1,13 +1,16 @@
-# RC4. A late copy of a `resume` takes the lease back from the next holder
+# RC4. A late copy of a resume took the lease back from the next holder
 
-Status: open
+Status: fixed
 
-B's resume is held up in a paused node or behind a cut, and its client repeats it at another node. B runs, C takes over, and B stops. Then the first copy arrives. The record names B again, C loses its lease, and nobody runs the query.
+Found by a tester that was a model. B's resume was stuck behind a cut, and its client repeated it elsewhere. B ran, and handed over to C. When the cut healed, the first copy made B the holder again, and nobody ran.
 
-**Found by** a tester that was a model, on real processes.
+**Cause.** The ledger knew a repeat only by the last holder's name.
 
-**Cause.** `LeaseManager` knows a repeat only if its name is the last holder's.
+**Fix.** From `Capability.KNOWN_HOLDERS` on, a lease keeps a digest of each superseded resume's name, and a resume under one of them is only a read.
+It keeps 32, since a lease's memory needs a bound. A copy would have to outlast that many handovers.
 
-**Right.** A resume by a holder that has since been superseded changes nothing. No fix was tried.
+**What lost.** A number for each holding, which the resume would have to quote. Released clients send none, and a resume may be sent before the query is decided.
 
-**Expected failure.** `testing/bugs/run --scripts RC4`. That script has not yet been seen to show it in its present form.
+**Cost.** A process cannot take a lease back under the name that it lost it with. The manual has always asked for a new name.
+
+**Test.** `SupersededPromisesTest`, in the rows about late resumes.

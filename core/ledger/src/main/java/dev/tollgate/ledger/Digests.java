@@ -2,6 +2,7 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.Event;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,10 @@ final class Digests {
             digest ^= digest >>> 31;
         }
         return digest;
+    }
+
+    static long ofText(String text) {
+        return of(text.chars().asLongStream().toArray());
     }
 
     /** One term of a sum. An amount of zero is the same as none. */
@@ -76,6 +81,8 @@ final class Digests {
             return of(2, reject.id().hashCode());
         } else if (event instanceof Event.Release release) {
             return of(3, release.id().hashCode(), release.cause().name().hashCode());
+        } else if (event instanceof Event.Report report) {
+            return of(6, report.id().hashCode());
         } else if (event instanceof Event.Loan loan) {
             return of(4, loan.resource().hashCode(), loan.borrower().hashCode(), loan.lent(), loan.returned());
         }
@@ -88,7 +95,9 @@ final class Digests {
         return last == null
                 ? 0
                 : of(
-                        last.names().hashCode(),
+                        last.names().hashCode()
+                                + Objects.hashCode(last.superseded())
+                                + Objects.hashCode(last.holdersUntilMs()),
                         last.aloneAtMs(),
                         last.previous() == null ? 0 : last.previous().othersUntilMs());
     }

@@ -160,6 +160,9 @@ final class LeaseManager {
 
     private Outcome resume(String id, String holder) {
         Leases.Held held = live(id);
+        if (held != null && held.resumption != null && held.resumption.hasSuperseded(holder)) {
+            return read(id);
+        }
         if (levelTwo.isInForce()) {
             levelTwo.resume(id, held, holder);
         } else if (held != null) {
@@ -179,15 +182,18 @@ final class LeaseManager {
             return last;
         }
         String present = last != null ? last.holder() : submitterOf(held);
-        long othersUntilMs = replaced.predecessorsOf(held.id).stream()
-                .mapToLong(Snapshot.HeldLease::deadlineMs)
-                .reduce(last == null ? 0 : last.aloneAtMs(), Math::max);
+        boolean keepsApart = accounts.estate().has(Capability.KNOWN_HOLDERS);
+        long earlierUntilMs = last == null ? 0 : requireNonNullElse(last.holdersUntilMs(), last.aloneAtMs());
+        long othersUntilMs = Math.max(earlierUntilMs, keepsApart ? 0 : replaced.promisedUntilMs(held));
+        long untilMs = Math.max(othersUntilMs, held.stored().deadlineMs());
         // Under one name, an ending could be either holder's.
-        boolean canBeToldApart = present != null && !present.equals(holder);
-        return new Snapshot.Resumption(
-                holder,
-                Math.max(othersUntilMs, held.stored().deadlineMs()),
-                canBeToldApart ? new Snapshot.PreviousHolder(requireNonNull(present), othersUntilMs) : null);
+        Snapshot.PreviousHolder previous =
+                present == null || present.equals(holder) ? null : new Snapshot.PreviousHolder(present, othersUntilMs);
+        if (!keepsApart) {
+            return new Snapshot.Resumption(holder, untilMs, previous);
+        }
+        return new Snapshot.Resumption(holder, untilMs, previous, untilMs, last == null ? List.of() : last.allHolders())
+                .outwaiting(replaced.promisedUntilMs(held));
     }
 
     /**
@@ -202,16 +208,23 @@ final class LeaseManager {
         Snapshot.HeldLease lease = held == null ? replaced.find(id) : held.stored();
         Snapshot.Resumption last = lease == null ? null : lease.resumption();
         if (last == null) {
-            return !replaced.isAnothers(id, holder);
+            return held == null ? !replaced.isAnothers(id, holder) : isSubmitterOf(held, holder);
         }
         return last.holder().equals(holder) && (last.aloneAtMs() <= leases.clockMs() || levelTwo.isInForce());
+    }
+
+    /** A client that shares a lease need not know its label. */
+    private boolean isSubmitterOf(Leases.Held held, String holder) {
+        return !accounts.estate().has(Capability.KNOWN_HOLDERS)
+                || holder.equals(Holder.NO_NAME)
+                || holder.equals(submitterOf(held));
     }
 
     /** Ends the promise that a resume superseded, if it is this holder's. The lease goes on. */
     private Outcome stopped(String id, String holder) {
         Leases.Held held = live(id);
         if (held != null && held.resumption != null && held.resumption.previous() != null) {
-            held.resumption = held.resumption.afterStopOf(holder);
+            held.resumption = held.resumption.afterStopOf(holder).outwaiting(replaced.promisedUntilMs(held));
             changed.add(held.stored());
         }
         return read(id);
@@ -231,6 +244,9 @@ final class LeaseManager {
         replaced.givenUp(id);
         if (latest != null && !latest.id.equals(id)) {
             takeUpOwnRate(latest);
+            if (latest.resumption != null) {
+                latest.resumption = latest.resumption.outwaiting(replaced.promisedUntilMs(latest));
+            }
             changed.add(latest.stored());
         }
         Leases.Held held = live(id);
@@ -242,7 +258,13 @@ final class LeaseManager {
             return stopped(complete.id(), requireNonNull(complete.holder()));
         }
         levelTwo.renewedOrCompleted(complete.id());
-        return end(complete.id(), Lease.State.COMPLETED, complete.actual());
+        Actual actual = complete.actual();
+        if (actual != null
+                && replaced.find(complete.id()) != null
+                && accounts.estate().has(Capability.REPORTS_OF_REPLACED_QUERIES)) {
+            events.write((seq, time) -> new Event.Report(seq, time, complete.id(), actual));
+        }
+        return end(complete.id(), Lease.State.COMPLETED, actual);
     }
 
     /** Returns {@link Outcome.Unknown} if the ID has no decision. */

@@ -17,10 +17,13 @@ final class Predecessors {
         final List<HeldLease> members = new ArrayList<>(1);
         Claims most = Claims.NONE;
         Claims mostOnShares = Claims.NONE;
+        long lastDeadlineMs;
 
         void recount() {
             most = largest(members, HeldLease::claims);
             mostOnShares = largest(members, HeldLease::onShares);
+            lastDeadlineMs =
+                    members.stream().mapToLong(HeldLease::deadlineMs).max().orElse(0);
         }
     }
 
@@ -43,6 +46,10 @@ final class Predecessors {
         return largest(groups, group -> group.mostOnShares);
     }
 
+    long lastDeadlineMs() {
+        return groups.stream().mapToLong(group -> group.lastDeadlineMs).max().orElse(0);
+    }
+
     void add(HeldLease lease) {
         if (groups.isEmpty() || groups.get(groups.size() - 1).members.size() == GROUP_SIZE) {
             groups.add(new Group());
@@ -51,6 +58,7 @@ final class Predecessors {
         last.members.add(lease);
         last.most = last.most.max(lease.claims());
         last.mostOnShares = last.mostOnShares.max(lease.onShares());
+        last.lastDeadlineMs = Math.max(last.lastDeadlineMs, lease.deadlineMs());
     }
 
     /** Puts it in the place of the one with its ID and its claims. */

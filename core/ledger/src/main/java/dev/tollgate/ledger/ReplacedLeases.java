@@ -125,6 +125,12 @@ final class ReplacedLeases {
         return line == null ? held.claims : held.claims.max(line.replaced.most());
     }
 
+    /** Until when any of those that it replaced is promised, or 0. */
+    long promisedUntilMs(Leases.Held held) {
+        Line line = lineOf(held.id);
+        return line == null ? 0 : line.replaced.lastDeadlineMs();
+    }
+
     boolean hasPredecessors(Leases.Held held) {
         return lineOf(held.id) != null;
     }

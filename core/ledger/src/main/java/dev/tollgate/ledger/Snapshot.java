@@ -14,6 +14,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,19 +147,57 @@ public record Snapshot(
      *
      * @param aloneAtMs the lease time by which no earlier holder is promised any of it
      * @param previous null if the holder that it took over from has no name, or has said that it has stopped
+     * @param holdersUntilMs as {@code aloneAtMs}, but without the queries that this one replaced, which {@code previous} then
+     *     leaves out too. Null if it was resumed before {@link Capability#KNOWN_HOLDERS}.
+     * @param superseded the digests of the latest names under which it was resumed before. Null likewise.
      */
     public record Resumption(
-            String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
+            String holder,
+            long aloneAtMs,
+            @Nullable PreviousHolder previous,
+            @Nullable Long holdersUntilMs,
+            @Nullable List<Long> superseded) {
+        private static final int MAX_SUPERSEDED = 32;
+
+        Resumption(String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
+            this(holder, aloneAtMs, previous, null, null);
+        }
+
         /** All that it keeps. */
         public List<String> names() {
             return previous == null ? List.of(holder) : List.of(holder, previous.name);
         }
 
+        boolean hasSuperseded(String name) {
+            return superseded != null && superseded.contains(Digests.ofText(name));
+        }
+
+        /** Those that the next holder supersedes. */
+        List<Long> allHolders() {
+            return Stream.concat(
+                            Stream.of(Digests.ofText(holder)), requireNonNullElse(superseded, List.<Long>of()).stream())
+                    .limit(MAX_SUPERSEDED)
+                    .toList();
+        }
+
         /** Only the previous holder is known by name. The promises to those before it must run out. */
         Resumption afterStopOf(String name) {
             return previous != null && previous.name.equals(name)
-                    ? new Resumption(holder, previous.othersUntilMs, null)
+                    ? new Resumption(
+                            holder,
+                            previous.othersUntilMs,
+                            null,
+                            holdersUntilMs == null ? null : previous.othersUntilMs,
+                            superseded)
                     : this;
+        }
+
+        /** With the time until which the queries that it replaced are now promised. */
+        Resumption outwaiting(long replacedUntilMs) {
+            return holdersUntilMs == null
+                    ? this
+                    : new Resumption(
+                            holder, Math.max(holdersUntilMs, replacedUntilMs), previous, holdersUntilMs, superseded);
         }
     }
 

@@ -1,11 +1,13 @@
 package dev.tollgate.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
-import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +40,10 @@ class SupersededPromisesTest {
         a new holder that still waits frees nothing   | a | resume:q:b cancel:q:b complete:q:b        | 60
         a new holder that may start ends the lease    | a | resume:q:b 50 renew:q 51 cancel:q:b       | 0
         a cancellation with no name ends the lease    | a | resume:q:b cancel:q                       | 0
+        the submitter ends its lease                  | a | cancel:q:a                                | 0
+        a stranger does not end a named lease         | a | cancel:q:b complete:q:b                   | 60
+        a stranger does not end a plain lease         |   | cancel:q:b complete:q:b                   | 60
+        a client that shares a named lease ends it    | a | complete:q:no_name                        | 0
         """)
     void roomIsKeptUntilItsHolderSaysSoOrItsTimeRunsOut(String name, String submitter, String steps, double cores) {
         assertThat(after(FeatureLevel.LATEST, submitter, steps).reservedCores(TwoCells.FRA))
@@ -59,25 +65,37 @@ class SupersededPromisesTest {
         the first holder cannot speak for the second  | a | 30 resume:q:c resume:q:b cancel:q:a        | q | 100.25
         both earlier holders have stopped             | a | resume:q:c cancel:q:a resume:q:b cancel:q:c | q | 0
         a replaced query may still be running         | a | 30 less:r:a resume:r:b cancel:r:a          | r | 70.25
+        a replaced query is given up after the resume | a | less:r:a resume:r:b complete:q:a cancel:r:a | r | 0
+        a replaced query is given up last             | a | less:r:a resume:r:b cancel:r:a complete:q:a | r | 0
+        giving it up leaves the replacement's promise | a | 30 less:r:a resume:r:b complete:q:a        | r | 100.25
+        a late copy of a superseded resume is void    | a | resume:q:c cancel:q:a resume:q:b cancel:q:c resume:q:c | q | 0
+        a late resume is void after further holders   | a | resume:q:c resume:q:d resume:q:b 30 resume:q:c | q | 70.25
         a replaced query has been given up            | a | less:r:a cancel:q:a resume:r:b cancel:r:a  | r | 0
         """)
     void aResumeWaitsUntilEachEarlierHolderSaysSoOrItsTimeRunsOut(
             String name, String submitter, String steps, String id, double waitS) {
         Outcome.Found found =
-                (Outcome.Found) after(FeatureLevel.THREE, submitter, steps).apply(new Entry.Read(id));
+                (Outcome.Found) after(FeatureLevel.LATEST, submitter, steps).apply(new Entry.Read(id));
         assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", waitS));
     }
 
     @Test
-    @KnownBug("NEW512")
-    void aResumeStopsWaitingOnceTheEarlierHolderHasEndedBothOfItsQueries() {
-        TwoCells cells = after(FeatureLevel.THREE, "a", "less:r:a resume:r:b complete:q:a cancel:r:a");
-        Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("r"));
-        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", 0));
+    void aReplacedQuerysFiguresAreKeptOnce() {
+        TwoCells cells = after(FeatureLevel.LATEST, "a", "less:r:a");
+        cells.apply(new Entry.Complete("q", new Actual(5.0, null), "b"));
+        cells.apply(new Entry.Complete("q", new Actual(900.0, null), "a"));
+        cells.apply(new Entry.Complete("q", new Actual(900.0, null), "a"));
+        cells.apply(new Entry.Complete("r", new Actual(100.0, null), "a"));
+
+        assertThat(cells.history.events())
+                .filteredOn(Event.Report.class::isInstance)
+                .extracting("id", "actual")
+                .containsExactly(tuple("q", new Actual(900.0, null)));
     }
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
+        any name ends a lease not resumed    | a | cancel:q:b                        | 0
         any name ends a query that bore none |   | less:r complete:q:b               | 20
         another holder's name frees nothing  | a | less:r:a2 complete:q:b cancel:q:b | 60
         """)

@@ -54,7 +54,13 @@ public enum Capability {
     /** The ledger keeps a digest of its events, so that replicas can tell that their histories differ. */
     DIGESTED_HISTORY(FeatureLevel.FOUR),
 
-    /** A request under a name that does not hold the query changes nothing. */
+    /** What a replaced query really used is kept, in an event of its own. */
+    REPORTS_OF_REPLACED_QUERIES(FeatureLevel.FOUR),
+
+    /**
+     * A request under a name that does not hold the query changes nothing, and a resume waits only for promises that are
+     * still open.
+     */
     KNOWN_HOLDERS(FeatureLevel.FOUR);
 
     private final int level;

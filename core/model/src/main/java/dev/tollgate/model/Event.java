@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Admit.class, name = "admit"),
     @JsonSubTypes.Type(value = Event.Reject.class, name = "reject"),
     @JsonSubTypes.Type(value = Event.Release.class, name = "release"),
+    @JsonSubTypes.Type(value = Event.Report.class, name = "report"),
     @JsonSubTypes.Type(value = Event.Loan.class, name = "loan"),
     @JsonSubTypes.Type(value = Event.Capacity.class, name = "capacity"),
     @JsonSubTypes.Type(value = Event.Amend.class, name = "topology"),
@@ -68,6 +69,9 @@ public sealed interface Event {
             String id,
             Lease.State cause,
             @Nullable Actual actual) implements Event {}
+
+    /** What a replaced query really used. Its holder tells that only after the release. */
+    record Report(long seq, Instant time, String id, Actual actual) implements Event {}
 
     /**
      * Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower.

@@ -67,6 +67,8 @@ public final class Footprint {
             return EVENT_BYTES + of(reject.query()) + of(reject.decision());
         } else if (event instanceof Event.Release release) {
             return EVENT_BYTES + of(release.actual());
+        } else if (event instanceof Event.Report report) {
+            return EVENT_BYTES + of(report.actual());
         }
         return EVENT_BYTES
                 + (event instanceof Event.Amend amend ? of(amend.charter().resources()) : 0);

@@ -8,7 +8,7 @@ import dev.tollgate.admission.state.Timeline;
  */
 public final class Attendance {
     /** Time to repeat a request, after a {@code Retry-After} or at another node. */
-    private static final long AFTER_AN_ANSWER = 5 * Timeline.SECOND;
+    public static final long AFTER_AN_ANSWER = 5 * Timeline.SECOND;
 
     /** A caller that hangs up to try again does so at once. */
     private static final long AFTER_HANGING_UP = Timeline.SECOND;

@@ -22,6 +22,9 @@ public final class LiveLeases {
     /** What the ledger and the leader hold for a replaced lease, apart from its texts and claims. */
     private static final long REPLACED_LEASE_BYTES = 800;
 
+    /** With the digests of all the earlier holders that it keeps. */
+    private static final long RESUMPTION_BYTES = 1000;
+
     /** The lease has two lists of claims, and its line has up to six more. */
     private static final long BYTES_PER_CLAIM = 8 * (Integer.BYTES + Long.BYTES);
 
@@ -120,6 +123,7 @@ public final class LiveLeases {
                         lease.resumption() == null
                                 ? old.holderNames()
                                 : lease.resumption().names())
+                + (lease.resumption() == null ? 0 : RESUMPTION_BYTES)
                 + BYTES_PER_CLAIM * lease.claims().size();
     }
 }

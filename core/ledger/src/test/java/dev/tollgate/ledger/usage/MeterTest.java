@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
@@ -72,6 +73,20 @@ class MeterTest {
                 }
             }
         }
+    }
+
+    @Test
+    void figuresThatAreReportedAfterTheReleaseCount() {
+        MemoryHistory history = new MemoryHistory();
+        HISTORY.subList(0, 2).forEach(history::append);
+        history.append(new Event.Release(3, hour(2), "q1", Lease.State.COMPLETED, null));
+        history.append(new Event.Report(4, hour(2), "q1", new Actual(900.0, 7200.0, Map.of("a>b", 7_500_000_000L))));
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), history);
+        history.events().forEach(meter::add);
+
+        Account.Key red = new Account.Key(Grouping.TENANT, "red", null);
+        assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli()))
+                .isEqualTo(new UsageRow("tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5));
     }
 
     @Test

@@ -1,0 +1,68 @@
+package dev.tollgate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.pricing.Policies;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TightShrinksTest {
+    private static final List<String> SITES = List.of("a", "b", "c", "d", "e", "f");
+
+    /** The sites have shrunk to a core each, so the old room is all that there is. */
+    @Test
+    void aQueryOfManyUnsplittableInputsCanDropItsSmallest() {
+        List<String> outcomes = IntStream.range(0, 100)
+                .mapToObj(seed -> shrink(new Random(seed)))
+                .toList();
+        assertThat(outcomes).containsOnly("admit");
+    }
+
+    private static String shrink(Random random) {
+        List<Input> inputs = Stream.generate(() -> input(random))
+                .limit(24)
+                .sorted(Comparator.comparingDouble(Input::cores))
+                .toList();
+        OneCell cell = new OneCell(topology(200), Policies.named(Policies.DEFAULT));
+        cell.submit(0, Query.of("old", 600, inputs).withValue(1000), 100);
+        cell.at(1, () -> cell.leader.request(new Request.Amend(topology(1), 1), unheard -> {}, cell.now()));
+        cell.submit(2, Query.of("new", 600, inputs.subList(1, inputs.size())).withReplaces("old"), 100);
+        cell.runUntil(4);
+        return cell.results.get("new").outcome();
+    }
+
+    private static Input input(Random random) {
+        List<String> copies = new ArrayList<>(SITES);
+        Collections.shuffle(copies, random);
+        return new Input(
+                "",
+                copies.subList(0, 2 + random.nextInt(2)),
+                10 + random.nextInt(81),
+                4 + random.nextInt(45),
+                0,
+                false,
+                null,
+                null);
+    }
+
+    private static Topology topology(int cores) {
+        return new Topology(
+                SITES.stream().map(name -> new Site(name, "r", 1, cores)).toList(),
+                SITES.stream()
+                        .flatMap(from -> SITES.stream()
+                                .filter(to -> from.compareTo(to) < 0)
+                                .map(to -> new Link(from, to, 10, 0.02, 5)))
+                        .toList());
+    }
+}

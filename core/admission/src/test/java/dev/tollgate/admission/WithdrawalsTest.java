@@ -1,0 +1,57 @@
+package dev.tollgate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The site is full for 20 s. The holders a and b ask for one ID, at one step a second. */
+class WithdrawalsTest {
+    private final OneCell cell =
+            new OneCell(new Topology(List.of(new Site("a", "r", 1, 100)), List.of()), FirstCopyPricing.POLICY);
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        a lone holder spends the ID                     | submit:a cancel:a                                    | cancelled
+        a cancellation may overtake its submit          | cancel:a submit:a                                    | cancelled
+        a cancellation with no name speaks for all      | submit:a submit:b elect cancel submit:a              | cancelled
+        a duplicate leaves the first in line            | submit:a submit:b cancel:b                           | a
+        a new leader has yet to hear from the first     | submit:a submit:b elect cancel:b submit:a cancel:b   | a
+        a new leader hears the duplicate's submit late  | submit:a elect cancel:b submit:b submit:a            | a
+        a new leader hears the duplicate's submit first | submit:a elect submit:b cancel:b submit:a            | a
+        an election has put the duplicate ahead         | elect submit:b submit:a - - - - - cancel:b submit:a  | a
+        a new leader spends an ID that no other wants   | submit:a elect cancel:a - - - - cancel:a submit:a    | cancelled
+        """)
+    void aHolderCancelsOnlyWhatIsItsOwn(String name, String steps, String outcome) {
+        cell.submit(0, query("busy"), 20);
+        int second = 0;
+        for (String step : steps.split(" ", -1)) {
+            cell.runUntil(++second);
+            String[] words = step.split(":", -1);
+            String holder = words.length > 1 ? words[1] : null;
+            switch (words[0]) {
+                case "submit" -> cell.submit(0, Holder.named(query("job").withMaxWaitS(100), holder), 100);
+                case "cancel" -> cell.leader.request(new Request.Cancel("job", holder), unheard -> {}, cell.now());
+                case "elect" -> cell.elect();
+                default -> {}
+            }
+        }
+        cell.runUntil(30);
+
+        Decided job = cell.history.find("job");
+        assertThat(job.decision() instanceof Decision.Rejection no ? no.reason() : Holder.of(job.query()))
+                .isEqualTo(outcome);
+    }
+
+    private static Query query(String id) {
+        return Query.of(id, 10, List.of(Input.of(List.of("a"), 1, 100)));
+    }
+}
