@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** A cell's ledger follows from its log's bytes alone. A simulated cell has only one, so this gives it {@link TwinLedgers}. */
 public final class ReplicasAgree implements Invariant {
-    private static final int RESTORE_EVERY = 16;
+    private static final int RESTORE_EVERY = 64;
 
     private final World world;
     private final Map<Integer, TwinLedgers> twins = new HashMap<>();

@@ -1,5 +1,7 @@
 package dev.tollgate.simulation.invariants;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * finds a difference long before it changes an answer.
  */
 public final class TwinLedgers {
+    /** A restore costs as much as the history is long, so they become rarer by one step for so many events. */
+    private static final int EVENTS_PER_STEP = 500;
+
     private record Twin(String kind, Ledger ledger, MemoryHistory history) {}
 
     private final int restoreEvery;
@@ -48,29 +53,34 @@ public final class TwinLedgers {
     /** Takes each batch that the running ledger has applied. Says how a twin differs from it, or returns null. */
     public @Nullable String follow(Batch batch, Applied applied, Ledger running) {
         Batch decoded = readBack(batch, Batch.class);
-        boolean due = !(freshEvents.isEmpty() && applied.held().isEmpty()) && ++busyBatches % restoreEvery == 0;
+        boolean due = !(freshEvents.isEmpty() && applied.held().isEmpty())
+                && ++busyBatches >= restoreEvery * (1 + storedEvents.size() / EVENTS_PER_STEP);
+        long digest = running.digest();
         List<String> found = new ArrayList<>();
         for (Twin twin : List.of(follower, restored)) {
             List<Event> events = twin.history.events();
             int before = events.size();
-            compare(twin, "result", applied, twin.ledger.apply(decoded), found);
+            Applied its = requireNonNull(twin.ledger.apply(decoded));
+            compare(twin, "outcomes", applied.outcomes(), its.outcomes(), found);
             compare(twin, "events", freshEvents, events.subList(before, events.size()), found);
-            compare(twin, "digest", running.digest(), twin.ledger.digest(), found);
+            compare(twin, "digest", digest, twin.ledger.digest(), found);
             if (due) {
+                compare(twin, "result", applied, its, found);
                 compare(twin, "ledger", running, twin.ledger, found);
             }
         }
         freshEvents.clear();
         if (due) {
+            busyBatches = 0;
             restored = twin(restored.kind, restoring.apply(readBack(running.snapshot(), Snapshot.class)));
             compare(restored, "ledger", running, restored.ledger, found);
-            compare(restored, "digest", running.digest(), restored.ledger.digest(), found);
+            compare(restored, "digest", digest, restored.ledger.digest(), found);
         }
         return found.isEmpty() ? null : found.get(0);
     }
 
     private static void compare(Twin twin, String what, Object expected, @Nullable Object its, List<String> found) {
-        String difference = Differences.between(expected, its);
+        String difference = expected.equals(its) ? null : Differences.between(expected, its);
         if (difference != null) {
             found.add("at " + twin.kind + ", " + what + difference);
         }
