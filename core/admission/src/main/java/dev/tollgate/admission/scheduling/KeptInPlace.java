@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * one that a replacement keeps, whole or smaller, to the copy that it was read from and the site where it ran.
  */
 final class KeptInPlace {
+    /** Inputs need no names, so these tell which old one an input continues. The surest comes first. */
+    private static final List<BiPredicate<Input, Input>> LIKENESSES = List.of(
+            Input::equals,
+            (input, before) -> isPartOf(input, before) && input.sites().equals(before.sites()),
+            KeptInPlace::isPartOf);
+
     private final Query old;
     private final Query next;
     private final List<Input> inputs;
@@ -36,16 +42,21 @@ final class KeptInPlace {
     /** Any placement of the result is one of {@code next}. */
     static Query of(Query old, Placement placement, Query next) {
         KeptInPlace kept = new KeptInPlace(old, placement, next);
-        List<Integer> untied =
-                new ArrayList<>(IntStream.range(0, next.inputs().size()).boxed().toList());
-        untied.removeIf(index -> next.inputs().get(index).splittable());
-        untied.sort(
-                Comparator.comparingDouble(index -> -next.inputs().get(index).cores()));
-        untied.removeIf(index -> kept.tie(index, Input::equals));
-        untied.removeIf(index -> kept.tie(
-                index,
-                (input, before) -> isPartOf(input, before) && input.sites().equals(before.sites())));
-        untied.removeIf(index -> kept.tie(index, KeptInPlace::isPartOf));
+        List<Integer> untied = IntStream.range(0, next.inputs().size())
+                .filter(index -> !next.inputs().get(index).splittable())
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        index -> -next.inputs().get(index).cores()))
+                .toList();
+        for (BiPredicate<Input, Input> continues : LIKENESSES) {
+            List<Integer> left = new ArrayList<>();
+            for (int index : untied) {
+                if (!kept.tie(index, continues)) {
+                    left.add(index);
+                }
+            }
+            untied = left;
+        }
         return next.withInputs(kept.inputs);
     }
 
