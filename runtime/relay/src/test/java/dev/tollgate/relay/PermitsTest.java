@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,16 @@ class PermitsTest {
             0);
 
     private final Permits permits = new Permits("b", 1, 100_000);
+
+    @Test
+    @KnownBug("NEW2001")
+    void aReplacementGetsNoNewAllowanceForWhatItsPredecessorHasRead() {
+        Query old = Query.of("old", 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
+        permits.issue(old, PLACEMENT, 0).choose(0, null).get(0).charge(10_000_000);
+        Permit next = permits.issue(old.withId("new").withReplaces("old"), PLACEMENT, 0);
+
+        assertThatThrownBy(() -> next.choose(0, null).get(0).charge(10_000_000)).isInstanceOf(ReadRefusal.class);
+    }
 
     @Test
     void noNumberOfOtherQueriesMakesItForgetOneThatIsHeld() {

@@ -61,7 +61,8 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
     /** The most that is in use under the old index. */
     long bound() {
         return switch (state()) {
-            case ANNOUNCED -> UNKNOWN;
+            // If only a later move is unsettled, what was known of this one holds, and its source may be gone.
+            case ANNOUNCED -> move().to() < ledger.custody().settledResources() ? lowestKnown(UNKNOWN) : UNKNOWN;
             case DRAINING ->
                 lowestKnown(ledger.fenced(move().formerOwner()) ? usedByTheLiving() : use(move().formerOwner()));
             case OUTWAITING -> lowestKnown(UNKNOWN);

@@ -26,7 +26,7 @@ final class LeaseClock {
     }
 
     /** A cell in which nothing can run out writes no ticks. Nor does one whose holders cannot renew yet. */
-    void tickIfDue(boolean forOtherCells) {
+    void tickIfDue(boolean forOtherCells, boolean refusesRenewals) {
         long elapsed = time.now() - countedTo;
         if (uncommitted || elapsed < PERIOD) {
             return;
@@ -34,6 +34,7 @@ final class LeaseClock {
         countedTo = time.now();
         LedgerView ledger = states.ledger();
         if ((forOtherCells || ledger.liveLeases() + ledger.replacedLeases() > 0)
+                && !refusesRenewals
                 && ledger.estate().hasLevel(FeatureLevel.OLDEST)) {
             uncommitted = true;
             proposals.add(new Entry.Tick(elapsed / Timeline.MILLISECOND), outcome -> uncommitted = false);

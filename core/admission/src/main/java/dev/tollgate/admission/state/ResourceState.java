@@ -128,8 +128,9 @@ public final class ResourceState implements Cloneable {
         return healthy;
     }
 
+    /** A draining site has no capacity to compare with. */
     public boolean hasLostWorkers() {
-        return healthy < nominal;
+        return healthy < (nominal > 0 ? nominal : Long.MAX_VALUE);
     }
 
     /** When this leader last heard of fewer healthy cores. */

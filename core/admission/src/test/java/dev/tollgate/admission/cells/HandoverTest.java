@@ -56,6 +56,8 @@ class HandoverTest {
         the word is not about a later fence     | move:60 settle wait:100 fence ap:0 wait:999     | OUTWAITING |
         an owner that held nothing itself       | move:60 settle vacated fence ap:3               | DRAINING   | 3
         another cell has outwaited it           | fence move:86400 settle bound:0                 | OUTWAITING | 0
+        a later move keeps what was known       | move:60 settle fence on bound:2                 | ANNOUNCED  | 2
+        an unsettled move may be another one    | move:60 bound:2                                 | ANNOUNCED  |
         a shorter wait counts from then         | fence move:900 settle wait:99 move:60 ap:0 wait:61 | OUTWAITING |
         and ends                                | fence move:900 settle wait:99 move:60 ap:0 wait:62 | DRAINING | 0
         a later default changes nothing         | fence move:5 on settle ap:0 wait:7              | DRAINING   | 0

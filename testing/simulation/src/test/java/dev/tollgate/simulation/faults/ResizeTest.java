@@ -81,6 +81,46 @@ class ResizeTest {
         regions.stage.checkRecovery();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "2"})
+    void aQueryCannotGrowBackPastALoweredQuota(int home) {
+        Regions regions = new Regions(new TenantLimit("default", 100.0, null, null));
+        String large = regions.admit(regions.pinned(home, "na1", 90).withLeaseS(600));
+        regions.setTenants(new TenantLimit("default", 20.0, null, null));
+        String small =
+                regions.admit(regions.pinned(home, "na1", 30).withLeaseS(600).withReplaces(large));
+
+        assertThat(regions.reasonFor(regions.pinned(home, "na2", 90).withReplaces(small)))
+                .isEqualTo("over_quota");
+        assertThat(regions.reasonFor(regions.pinned(home, "na2", 30).withReplaces(small)))
+                .isEqualTo("admitted");
+    }
+
+    /** The old query has paid $6. It is as after midnight: the budget is smaller than the new bill, and has room for the rest. */
+    @ParameterizedTest
+    @CsvSource({"8, admitted", "12, over_budget"})
+    void whatWasPaidOutsideTheBudgetNeedsNoRoomInIt(double usd, String outcome) {
+        Regions regions = new Regions();
+        String held = regions.admit(regions.costing(0, 6).withLeaseS(600));
+        regions.setTenants(Regions.withDailyBudget("default", 5));
+
+        assertThat(regions.reasonFor(regions.costing(0, usd).withReplaces(held)))
+                .isEqualTo(outcome);
+    }
+
+    @Test
+    void aDrainingSiteTakesNoShrinkBeyondItsLiveWorkers() {
+        Regions regions = new Regions();
+        String held = regions.admit(regions.pinned(Regions.NA, "na1", 50).withLeaseS(600));
+        regions.admit(regions.pinned(Regions.NA, "na1", 50).withLeaseS(600));
+        regions.editSite("na1", 10, Site.State.DRAINING);
+        regions.stage.world.setHealthyMillicores(regions.estate().siteIndex("na1"), 50_000);
+        regions.stage.runFor(10);
+
+        assertThat(regions.reasonFor(regions.pinned(Regions.NA, "na1", 45).withReplaces(held)))
+                .isEqualTo("no_capacity");
+    }
+
     /** The old query moves $6 of data in an hour, and a minute has passed. */
     @ParameterizedTest
     @CsvSource({"10, 1, 6, admitted", "1, 10, 5.8, admitted", "6, 10, 5.8, admitted", "6, 10, 6, over_budget"})
