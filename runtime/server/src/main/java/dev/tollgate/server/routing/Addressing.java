@@ -1,8 +1,8 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.admission.Message;
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Recipient.Mismatch;
