@@ -20,7 +20,7 @@ final class LeaseWatch {
     private static final long REFRESH_MS = 1000;
 
     /** Reads that come in bursts should not each wait for the cluster. */
-    private static final long FOLLOW_IDLE_MS = 10_000;
+    static final long FOLLOW_IDLE_MS = 10_000;
 
     /** A query that reads nothing is asked about only to learn when its traffic may be forgotten. */
     private static final long DORMANT_REFRESH_MS = 30_000;
@@ -47,7 +47,13 @@ final class LeaseWatch {
 
     /** Fails unless the lease is held. */
     synchronized Future<Permit> permit() {
-        return permit != null && isFollowed() ? Future.succeededFuture(permit) : refresh();
+        return permit != null && isFollowed()
+                ? Future.succeededFuture(permit)
+                : refresh().recover(this::whilePromised);
+    }
+
+    private synchronized Future<Permit> whilePromised(Throwable fault) {
+        return permit != null && isHeld() ? Future.succeededFuture(permit) : Future.failedFuture(fault);
     }
 
     /** The read is stopped when the lease ends. */

@@ -108,6 +108,7 @@ class SharedLinksTest {
         long start = System.nanoTime();
         assertThat(rig.get("c", "q" + SMALL).body()).hasSize(MEGABYTE);
         assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(MEGABYTE / 1e6);
+        assertThat(metricOfA("tollgate_relay_spare_up_to{link=\"a>b\"} ")).isLessThan(0.44);
     }
 
     @Test
@@ -173,6 +174,15 @@ class SharedLinksTest {
         assertThat(rig.get("c", "q" + SMALL).body()).hasSize(MEGABYTE);
     }
 
+    @Test
+    void aReaderThatHasPausedGoesOnInAnOutageWhileItsLeaseHasTime() throws Exception {
+        rig.admit("q", ThreeRelays.FAST_KBPS, 600, "ac");
+        assertThat(rig.get("c", "q" + SMALL).statusCode()).isEqualTo(200);
+        rig.clusterIsDown = true;
+        Thread.sleep(LeaseWatch.FOLLOW_IDLE_MS + 1000); // The pause is the trigger, and a longer one does no harm.
+        assertThat(rig.get("c", "q" + SMALL).statusCode()).isEqualTo(200);
+    }
+
     /** The floor is a half, and its rank is worse than that of a read which would take all of the link. */
     @Test
     void aPartialFloorIsServedThoughItGetsNoSpare() throws Exception {
@@ -223,7 +233,10 @@ class SharedLinksTest {
     }
 
     private double sentBytes(String link, String kind) throws Exception {
-        String name = "tollgate_relay_sent_bytes_total{kind=\"" + kind + "\",link=\"" + link + "\"} ";
+        return metricOfA("tollgate_relay_sent_bytes_total{kind=\"" + kind + "\",link=\"" + link + "\"} ");
+    }
+
+    private double metricOfA(String name) throws Exception {
         return metricsOfA(ThreeRelays.TOKEN)
                 .body()
                 .lines()
