@@ -9,6 +9,7 @@ import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.Recaching;
 import java.util.List;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
@@ -43,6 +44,7 @@ final class Rules {
         extensions.injectHintResolutionRule(session -> new Rule<LogicalPlan>() {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
+                AllowList.checkNoStream(plan);
                 RefusedCatalog.putIn(session);
                 new Destinations(session, folders).checkConversion(plan);
                 return Listing.keepingPatterns(plan);
@@ -81,5 +83,13 @@ final class Rules {
         SWITCHED_OFF.stream()
                 .filter(key -> !session.conf().get(key, "true").equals("false"))
                 .forEach(key -> session.conf().set(key, false));
+        // With version 2, each task puts its files in the table by itself, and a write that is stopped leaves them
+        // there.
+        String algorithm = FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
+        if (!session.conf()
+                .get(algorithm, session.sparkContext().hadoopConfiguration().get(algorithm, "1"))
+                .equals("1")) {
+            session.conf().set(algorithm, "1");
+        }
     }
 }

@@ -123,6 +123,30 @@ class RefusedChangesTest {
         assertThat(FakeDatabase.STATEMENTS).isEmpty();
     }
 
+    @Test
+    void aStreamIsRefusedBeforeItMakesItsSink() throws IOException {
+        Path source = Files.createDirectories(lake.resolve("own/inbox"));
+        Path sink = Files.createDirectories(lake.resolve("copied/events"));
+        assertThatThrownBy(() -> spark.readStream()
+                        .schema("id INT")
+                        .csv(source.toString())
+                        .writeStream()
+                        .option("checkpointLocation", lake + "/own/checkpoint")
+                        .start(sink.toString())
+                        .stop())
+                .hasMessageContaining("cannot place a stream");
+        assertThat(sink).isEmptyDirectory();
+    }
+
+    @Test
+    void noTaskPutsItsFilesInATableBeforeTheWriteIsWhole() {
+        String algorithm = "mapreduce.fileoutputcommitter.algorithm.version";
+        spark.conf().set(algorithm, "2");
+        assertThatThrownBy(() -> spark.range(3).write().option(algorithm, "2").csv(lake + "/own/partial"))
+                .hasMessageContaining("would leave some of its rows");
+        assertThat(spark.sessionState().newHadoopConf().get(algorithm)).isEqualTo("1");
+    }
+
     /** Returns its one file. */
     private static Path create(String table) throws IOException {
         spark.sql("CREATE TABLE " + table + " (id INT, day INT) USING csv PARTITIONED BY (day)");

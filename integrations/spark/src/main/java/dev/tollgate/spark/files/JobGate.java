@@ -34,6 +34,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
     public static synchronized void addTo(SparkContext context, Settings settings) {
         DAGScheduler scheduler = context.dagScheduler();
         if (!(scheduler.eventProcessLoop() instanceof JobGate)) {
+            new AddedFiles(context, settings).watch();
             RddListings.addTo(context);
             HeldTaskSet.addTo(context);
             scheduler.setEventProcessLoop(new JobGate(scheduler, settings));

@@ -120,6 +120,14 @@ public final class AllowList {
         });
     }
 
+    /** For a plan that is not yet resolved. A stream makes its sink and cleans its source before it plans its first batch. */
+    public static void checkNoStream(LogicalPlan plan) {
+        if (plan.isStreaming()) {
+            throw new PlacementException(
+                    "Tollgate cannot place a stream. Read the source with spark.read, in batches.");
+        }
+    }
+
     /** Each of Delta's is checked for the table that it names. */
     public static void checkCommand(SparkPlan command) {
         Object inner = command instanceof ExecutedCommandExec run

@@ -45,7 +45,31 @@ public record Folders(List<Folder> all, String home) {
 
     /** The rules of a file, or of all the files in a folder. */
     public Residency residencyUnder(Path path) {
-        return new Residency(around(path));
+        return new Residency(around(path)).and(new RealPaths(residency().sources()).residency(path));
+    }
+
+    /** For a table's location, which may be a pattern. */
+    public Residency residencyMatching(Path pattern) {
+        Residency named = residencyUnder(pattern);
+        try {
+            return named.and(new Residency(GlobExpander.expand(Folder.normal(pattern)).stream()
+                    .flatMap(alternative -> all.stream().filter(folder -> mayOverlap(alternative, folder)))
+                    .toList()));
+        } catch (IOException | RuntimeException noPattern) {
+            return named;
+        }
+    }
+
+    /** Refuses a scan of files to which a symbolic link gives a name with looser rules. */
+    void checkLinks(List<Path> files) {
+        RealPaths restricted = new RealPaths(residency().sources());
+        for (Path file : files) {
+            Residency rows = restricted.residency(file);
+            if (!rows.isKeptBy(of(file))) {
+                throw new PlacementException(
+                        rows + " " + file + " leads to them by a symbolic link. Read them in their own folder.");
+            }
+        }
     }
 
     /** Refuses a write that this driver cannot make, or that would free rows of their residency. */
@@ -55,7 +79,7 @@ public record Folders(List<Folder> all, String home) {
             throw unknown(table);
         }
         checkChange(table);
-        for (Folder folder : folders) {
+        for (Folder folder : changedUnder(table)) {
             if (!rows.isKeptBy(folder)) {
                 throw new PlacementException(rows + " They cannot be written to " + folder.name()
                         + ", whose rules are looser. Write them to a folder that has the same allowedSites.");
@@ -68,7 +92,7 @@ public record Folders(List<Folder> all, String home) {
 
     /** Refuses to change files that are not this site's alone. Another copy would keep the old ones. */
     public void checkChange(Path table) {
-        for (Folder folder : around(table)) {
+        for (Folder folder : changedUnder(table)) {
             if (isAbroad(folder)) {
                 throw new PlacementException(folder.path() + " is kept at " + folder.sites()
                         + ", and Tollgate lets this driver change only folders that are kept at " + home + " alone.");
@@ -174,6 +198,12 @@ public record Folders(List<Folder> all, String home) {
                         folder.path().startsWith(path) && !folder.path().equals(path))
                 .forEach(folders::add);
         return folders;
+    }
+
+    /** By the path's text, and by where it leads. */
+    private List<Folder> changedUnder(Path table) {
+        return Stream.concat(around(table).stream(), new RealPaths(all).around(table).stream())
+                .toList();
     }
 
     /** The innermost. */

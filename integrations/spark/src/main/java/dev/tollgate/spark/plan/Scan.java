@@ -100,8 +100,9 @@ public final class Scan {
                     .add(file);
         }
         byFolder.forEach((folder, own) -> shards.add(new Shard(this, folder, own)));
-        new Listing(step, folders)
-                .check(files.stream().map(file -> file.status().getPath()).toList(), byFolder.keySet());
+        List<Path> paths = files.stream().map(file -> file.status().getPath()).toList();
+        folders.checkLinks(paths);
+        new Listing(step, folders).check(paths, byFolder.keySet());
     }
 
     /** Spark passes a tag on to each copy of a step. */

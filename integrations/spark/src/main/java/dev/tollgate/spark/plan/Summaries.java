@@ -7,14 +7,19 @@ import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
+import org.apache.spark.sql.catalyst.expressions.SessionWindow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Average;
 import org.apache.spark.sql.catalyst.expressions.aggregate.CentralMomentAgg;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Count;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Covariance;
+import org.apache.spark.sql.catalyst.expressions.aggregate.Final$;
 import org.apache.spark.sql.catalyst.expressions.aggregate.First;
 import org.apache.spark.sql.catalyst.expressions.aggregate.HyperLogLogPlusPlus;
+import org.apache.spark.sql.catalyst.expressions.aggregate.ImperativeAggregate;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Min;
 import org.apache.spark.sql.catalyst.expressions.aggregate.PearsonCorrelation;
@@ -24,6 +29,8 @@ import org.apache.spark.sql.catalyst.plans.logical.Expand;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.types.DecimalType;
 
 /**
  * Finds the steps whose rows may leave a folder that has {@code aggregatesMayLeave}. Group keys leave with them, so they
@@ -66,7 +73,9 @@ public final class Summaries {
                 && step.logicalLink().get() instanceof Aggregate whole
                 && part.groupingExpressions().size()
                         == whole.groupingExpressions().size()
-                && !findsDistinctValues(whole))) {
+                && !findsDistinctValues(whole)
+                && !hasUnmergedSessions(part, whole)
+                && !picksGatheredValues(whole))) {
             return false;
         }
         boolean passesSummariesOn = whole.child() instanceof Aggregate below
@@ -93,13 +102,39 @@ public final class Summaries {
                                 step instanceof Expand && step.outputSet().contains(column)));
     }
 
+    /** Until the last step, a session's key is each row's own time. */
+    private static boolean hasUnmergedSessions(BaseAggregateExec part, Aggregate whole) {
+        return whole.groupingExpressions()
+                        .exists(key -> key instanceof NamedExpression named
+                                && named.metadata().contains(SessionWindow.marker()))
+                && !part.aggregateExpressions().exists(call -> call.mode().equals(Final$.MODULE$));
+    }
+
+    /** The greatest of some lists, or of texts that were made from them, holds many rows. */
+    private static boolean picksGatheredValues(Aggregate whole) {
+        return calls(whole)
+                        .anyMatch(call ->
+                                !UnsafeRow.isFixedLength(call.dataType()) && !(call.dataType() instanceof DecimalType))
+                && gathersValues(whole);
+    }
+
+    private static boolean gathersValues(LogicalPlan plan) {
+        return calls(plan)
+                        .anyMatch(call -> call.aggregateFunction() instanceof ImperativeAggregate
+                                && !UnsafeRow.isFixedLength(call.dataType()))
+                || (plan instanceof InMemoryRelation cached
+                        && gathersValues(cached.cacheBuilder().logicalPlan()))
+                || plan.children().exists(Summaries::gathersValues)
+                || plan.subqueries().exists(Summaries::gathersValues);
+    }
+
     private static boolean isCorrelated(LogicalPlan plan) {
         return Scala.list(plan.expressions()).stream().flatMap(Plans::parts).anyMatch(OuterReference.class::isInstance)
                 || Scala.list(plan.children()).stream().anyMatch(Summaries::isCorrelated);
     }
 
-    private static Stream<AggregateExpression> calls(Aggregate aggregate) {
-        return Scala.list(aggregate.expressions()).stream()
+    private static Stream<AggregateExpression> calls(LogicalPlan step) {
+        return Scala.list(step.expressions()).stream()
                 .flatMap(Plans::parts)
                 .filter(AggregateExpression.class::isInstance)
                 .map(AggregateExpression.class::cast);

@@ -13,6 +13,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -38,6 +39,12 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     /** An index that is of one version already. To list it can take a query, whose refusal an RDD would never forget. */
     private static final String DELTA_SNAPSHOT = "org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex";
+
+    /** These collect rows and put them in later plans as constants, which may go anywhere. */
+    private static final Set<String> MAKE_CONSTANTS = Set.of(
+            "org.apache.spark.sql.catalyst.analysis.ResolveTranspose",
+            "org.apache.spark.sql.scripting.ForStatementExec",
+            "org.apache.spark.sql.scripting.SimpleCaseStatementExec");
 
     /** Rows that were made for a cache, before Spark asked for them. */
     private record Ready(RDD<InternalRow> rows, Residency residency) {}
@@ -130,7 +137,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     @Override
     public InternalRow[] executeTake(int limit) {
         try (Statement statement = statement()) {
-            Statement.Result result = statement.collect(value.plan);
+            Statement.Result result = statement.collect(value.plan, this::checkCollector);
             statement.application.checkResultSize(result.bytes());
             try (RowFiles.Reader rows = result.reader()) {
                 List<InternalRow> all = new ArrayList<>();
@@ -144,7 +151,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     @Override
     public Iterator<InternalRow> executeToIterator() {
-        return run(statement -> statement.run(value.plan, any -> {}), (statement, result) -> {
+        return run(statement -> statement.run(value.plan, this::checkCollector), (statement, result) -> {
             var rows = result.reader();
             Application.whenUnreachable(rows, statement.scratch::deleteAtHome);
             return CollectionConverters.asScala(rows);
@@ -225,6 +232,15 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     private Statement.Result runForAnyCaller(Statement statement) {
         return statement.runKeepingPartitions(value.plan, this::checkForAnyCaller);
+    }
+
+    private void checkCollector(Residency rows) {
+        if (!rows.allowsAll(Application.of(session()).settings.sites().keySet())
+                && StackWalker.getInstance()
+                        .walk(frames -> frames.anyMatch(frame -> MAKE_CONSTANTS.contains(frame.getClassName())))) {
+            throw new PlacementException(
+                    rows + " Tollgate cannot follow them through a transpose, or into a script's FOR or CASE.");
+        }
     }
 
     private void checkForAnyCaller(Residency rows) {

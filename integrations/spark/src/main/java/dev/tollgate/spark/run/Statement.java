@@ -85,8 +85,8 @@ public final class Statement implements AutoCloseable {
     }
 
     /** For a caller that reads the rows itself. */
-    Result collect(SparkPlan plan) {
-        return run(plan, Cutter::cut, false, any -> {});
+    Result collect(SparkPlan plan, Consumer<Residency> check) {
+        return run(plan, Cutter::cut, false, check);
     }
 
     /** Only tasks at the driver's site can read it. */

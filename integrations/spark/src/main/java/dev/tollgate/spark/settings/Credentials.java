@@ -1,11 +1,13 @@
 package dev.tollgate.spark.settings;
 
 import dev.tollgate.spark.PlacementException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** The paths of two files that every host has, so that the token itself is in no setting and no task. */
 public record Credentials(
         @Nullable String tokenFile, @Nullable String caFile) implements Serializable {
-    /** Connections are reused only under one and the same factory. */
-    private static final Map<String, SSLSocketFactory> FACTORIES = new ConcurrentHashMap<>();
+    /** By the file's contents, which change when the authority is replaced. Connections are reused only under one factory. */
+    private static final Map<ByteBuffer, SSLSocketFactory> FACTORIES = new ConcurrentHashMap<>();
 
     private @Nullable String token() throws IOException {
         return tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip();
@@ -34,7 +36,7 @@ public record Credentials(
         String token = token();
         if (connection instanceof HttpsURLConnection secure) {
             if (caFile != null) {
-                secure.setSSLSocketFactory(FACTORIES.computeIfAbsent(caFile, Credentials::trusting));
+                secure.setSSLSocketFactory(trusting(caFile));
             }
         } else if (token != null
                 && !InetAddress.getByName(connection.getURL().getHost()).isLoopbackAddress()) {
@@ -46,7 +48,16 @@ public record Credentials(
     }
 
     private static SSLSocketFactory trusting(String file) {
-        try (InputStream pem = Files.newInputStream(Path.of(file))) {
+        try {
+            byte[] contents = Files.readAllBytes(Path.of(file));
+            return FACTORIES.computeIfAbsent(ByteBuffer.wrap(contents), absent -> trusting(file, contents));
+        } catch (IOException fault) {
+            throw unreadable(file, fault);
+        }
+    }
+
+    private static SSLSocketFactory trusting(String file, byte[] contents) {
+        try (InputStream pem = new ByteArrayInputStream(contents)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
             for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
@@ -58,7 +69,11 @@ public record Credentials(
             context.init(null, trust.getTrustManagers(), null);
             return context.getSocketFactory();
         } catch (IOException | GeneralSecurityException fault) {
-            throw new PlacementException("Cannot read the authority in " + file + ": " + fault, fault);
+            throw unreadable(file, fault);
         }
+    }
+
+    private static PlacementException unreadable(String file, Exception fault) {
+        return new PlacementException("Cannot read the authority in " + file + ": " + fault, fault);
     }
 }

@@ -16,6 +16,7 @@ import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
@@ -141,6 +142,11 @@ public record Destinations(SparkSession session, Folders folders) {
 
     /** For a write to plain files, once it is known where its rows came from. A partition can be kept apart from its table. */
     public void check(InsertIntoHadoopFsRelationCommand insert, Residency rows) {
+        String algorithm = FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION;
+        if (insert.options().get(algorithm).exists(version -> !version.equals("1"))) {
+            throw new PlacementException("With the option " + algorithm
+                    + ", a write that loses its lease would leave some of its rows. Leave the option out.");
+        }
         folders.checkWrite(Plans.qualified(insert.outputPath(), conf()), rows);
         for (CatalogTable table : Scala.list(insert.catalogTable().toList())) {
             if (table.tracksPartitionsInCatalog()
@@ -251,7 +257,7 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     private Residency residencyUnder(Path path) {
-        return folders.residencyUnder(Plans.qualified(path, conf()));
+        return folders.residencyMatching(Plans.qualified(path, conf()));
     }
 
     private void checkPath(Option<String> path) {

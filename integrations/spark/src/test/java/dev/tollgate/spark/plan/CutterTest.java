@@ -174,6 +174,25 @@ class CutterTest {
                 .hasMessageContaining(why);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(id) FROM counted GROUP BY session_window(timestamp_seconds(k), '1 hour')",
+                "SELECT max(a) FROM (SELECT collect_list(id) a FROM counted)",
+                "SELECT min(string(a)) FROM (SELECT k, collect_set(id) a FROM counted GROUP BY k)",
+                "SELECT max(a) FROM (SELECT collect_list(id) OVER (PARTITION BY k) a FROM counted)"
+            })
+    void anAggregateThatHoldsSingleRowsIsNoSummary(String sql) {
+        assertThatThrownBy(() -> cut(spark.sql(sql))).hasMessageContaining("would bring them to fra");
+    }
+
+    @Test
+    void theGreatestTextOrSizeOfAListIsASummary() {
+        assertThat(cut(spark.sql("SELECT max(string(id)) FROM counted"))).isEqualTo("SPLIT1 FINAL");
+        assertThat(cut(spark.sql("SELECT max(size(a)) FROM (SELECT k, collect_set(id) a FROM counted GROUP BY k)")))
+                .isEqualTo("WHOLE FINAL");
+    }
+
     @Test
     void aSubquerysValueHoldsBackEveryFragment() {
         Residency value = Residency.of(new Folder("x", "file:/x/", List.of("fra"), List.of("fra", "iad"), true));

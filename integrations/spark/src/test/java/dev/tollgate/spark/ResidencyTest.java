@@ -1,0 +1,95 @@
+package dev.tollgate.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.spark.files.JobGate;
+import dev.tollgate.spark.settings.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ways around a plan's own scans. The table {@code hr} may reach only fra, where the driver is. */
+class ResidencyTest {
+    private static final String REFUSAL = "hr may reach only [fra]";
+
+    @TempDir
+    static Path lake;
+
+    private static SparkSession spark;
+    private static Path file;
+
+    @BeforeAll
+    static void start() throws IOException {
+        file = Files.writeString(
+                Files.createDirectories(lake.resolve("hr/2026")).resolve("pay.csv"), "Ada,55555\n");
+        Files.createDirectories(lake.resolve("own"));
+        spark = LocalSpark.withRules(
+                lake,
+                Map.of(
+                        "spark.tollgate.folder.hr.path",
+                        lake + "/hr",
+                        "spark.tollgate.folder.hr.sites",
+                        "fra",
+                        "spark.tollgate.folder.hr.allowedSites",
+                        "fra",
+                        "spark.sql.scripting.enabled",
+                        "true"));
+        JobGate.addTo(spark.sparkContext(), Settings.of(spark.sparkContext().conf()));
+        spark.sql("CREATE TABLE hr (name STRING, salary INT) USING csv LOCATION '" + file.getParent() + "'");
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @Test
+    void sparkDoesNotTurnRestrictedRowsIntoConstants() {
+        assertThatThrownBy(() -> spark.table("hr").transpose()).hasMessageContaining(REFUSAL);
+        assertThatThrownBy(() -> spark.sql("BEGIN FOR r AS SELECT * FROM hr DO SELECT r.salary; END FOR; END"))
+                .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void aSymbolicLinkInAnOpenFolderFreesNoRows() throws IOException {
+        Path link = Files.createSymbolicLink(lake.resolve("own/latest"), file.getParent());
+        assertThatThrownBy(() -> spark.read().text(link.toString()).collectAsList())
+                .hasMessageContaining(REFUSAL);
+        assertThatThrownBy(
+                        () -> spark.sparkContext().textFile(link.toString(), 1).count())
+                .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void oneOfSeveralCopiesIsNotWrittenThroughASymbolicLink() throws IOException {
+        Path link =
+                Files.createSymbolicLink(lake.resolve("own/shared"), Files.createDirectories(lake.resolve("copied")));
+        assertThatThrownBy(() -> spark.range(3).write().csv(link + "/t")).hasMessageContaining("is kept at [fra, sin]");
+    }
+
+    @Test
+    void aRestrictedFileIsNotSentToEveryExecutor() throws IOException {
+        var context = spark.sparkContext();
+        String served = context.env().rpcEnv().fileServer().addFile(file.toFile());
+        assertThatThrownBy(() -> context.addFile(file.toString())).hasMessageContaining(REFUSAL);
+        assertThatThrownBy(() -> context.addFile(served)).hasMessageContaining(REFUSAL);
+        assertThatThrownBy(() -> context.addArchive(file.toString())).hasMessageContaining(REFUSAL);
+        assertThatThrownBy(() -> context.addJar(file.toString())).hasMessageContaining(REFUSAL);
+        context.addFile(Files.writeString(lake.resolve("own/open.txt"), "a").toString());
+        assertThat(context.listFiles().size()).isEqualTo(1);
+    }
+
+    @Test
+    void aTableWhoseLocationIsAPatternIsNotAnalyzed() {
+        spark.sql("CREATE TABLE years (name STRING, salary INT) USING csv LOCATION '" + lake + "/h*/2026'");
+        assertThatThrownBy(() -> spark.sql("ANALYZE TABLE years COMPUTE STATISTICS FOR COLUMNS salary"))
+                .hasMessageContaining(REFUSAL);
+    }
+}
