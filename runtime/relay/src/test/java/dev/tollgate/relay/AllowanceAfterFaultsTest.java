@@ -1,0 +1,64 @@
+package dev.tollgate.relay;
+
+import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.testing.KnownBug;
+import dev.tollgate.transport.ExposedFolder;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each query declares the 4 MB of the one file. */
+@Timeout(60)
+class AllowanceAfterFaultsTest {
+    private static final double GB = 0.004;
+    private static final String FILE = "/inputs/0/files/d/file";
+
+    private ThreeRelays rig;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        Path data = Files.createDirectory(root.resolve("data"));
+        Files.write(data.resolve("file"), new byte[4_000_000]);
+        rig = new ThreeRelays(root, List.of(new ExposedFolder("d", "a", data.toString(), null, null)), 64);
+    }
+
+    @AfterEach
+    void stop() {
+        rig.close();
+    }
+
+    /** How far the sender gets ahead of the reader varies, so it takes twenty queries. */
+    @Test
+    @KnownBug("KN44")
+    void theRestOfABrokenReadFitsItsAllowance() throws Exception {
+        for (int query = 0; query < 20; query++) {
+            String id = "q" + query;
+            rig.admit(id, GB, 8000, 60, "ac");
+            try (InputStream broken = rig.open("c", id + FILE)) {
+                broken.skipNBytes(1_000_000);
+            }
+            assertThat(rig.get("c", id + FILE, "Range", "bytes=1000000-").statusCode())
+                    .as("the retry of " + id)
+                    .isEqualTo(206);
+        }
+    }
+
+    @Test
+    @KnownBug("KN45")
+    void aRestartOfEveryRelayOnTheRouteGivesNoNewAllowance() throws Exception {
+        rig.admit("q", GB, FAST_KBPS, 60, "ac");
+        assertThat(rig.get("c", "q" + FILE).statusCode()).as("the first read").isEqualTo(200);
+        rig.restart("a");
+        rig.restart("c");
+
+        assertThat(rig.get("c", "q" + FILE).statusCode()).as("the second read").isEqualTo(402);
+    }
+}

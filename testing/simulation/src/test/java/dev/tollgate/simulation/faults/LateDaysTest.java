@@ -1,0 +1,85 @@
+package dev.tollgate.simulation.faults;
+
+import static dev.tollgate.simulation.faults.Regions.DAY_MS;
+import static dev.tollgate.simulation.faults.Regions.NA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.replay.world.World;
+import dev.tollgate.testing.KnownBug;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The date of a cell that cannot hear a majority of right dates. */
+class LateDaysTest {
+    /** Monotonic clocks are trusted to 1%, which is under 15 minutes a day. */
+    @Test
+    @KnownBug("KN25")
+    void aCutOffRegionsBudgetRenewsWithinOnePercentOfADay() {
+        Regions regions = new Regions(Regions.withDailyBudget("default", 1));
+        int borrower = (regions.ownerOf("usd-day:default") + 1) % 3;
+        regions.complete(regions.admit(regions.costing(borrower, 0.8)));
+        regions.cutOff(borrower);
+        regions.stage.runFor(120);
+        moveTo(regions.stage, DAY_MS + Duration.ofMinutes(16).toMillis());
+
+        assertThat(regions.reasonFor(regions.costing(borrower, 0.09)))
+                .as("a bill within its share, at 00:16")
+                .isEqualTo("admitted");
+    }
+
+    @Test
+    @KnownBug("KN26")
+    void withTwoSitesOneWrongDateDoesNotMakeTheDayLate() {
+        Stage stage = new Stage(
+                new Topology(
+                        List.of(new Site("na0", "na", 1, 100), new Site("na1", "na", 1, 100)),
+                        List.of(new Link("na0", "na1", 10, 0.02, 20)),
+                        List.of(Regions.withDailyBudget("default", 1))),
+                1,
+                1);
+        stage.runFor(3);
+        stage.submit(new Regions().costing(NA, 0.9));
+        stage.runFor(10);
+        stage.world.setDateError(1, -Duration.ofHours(1).toMillis());
+        moveTo(stage, DAY_MS + Duration.ofMinutes(5).toMillis());
+
+        assertThat(stage.reserved("usd-day:default"))
+                .as("yesterday's bills, at 00:05")
+                .isZero();
+    }
+
+    @Test
+    @KnownBug("KN47")
+    void anEventAfterAnOutageAndACutHasItsOwnDay() {
+        Regions regions = new Regions();
+        World world = regions.stage.world;
+        ReplicaGroup cell = world.group(NA);
+        regions.cutOff(NA);
+        cell.leader().crash();
+        world.moveDateOn(Duration.ofHours(36));
+        for (int site = 0; site < 4; site++) {
+            world.setSiteDown(site, true);
+            world.setSiteDown(site, false);
+        }
+        cell.restore();
+        cell.elect(0, 0);
+        regions.stage.runFor(10);
+        regions.admit(regions.pinned(NA, "na1", 1));
+
+        assertThat(regions.stage.admitted.get(0).event().time())
+                .isCloseTo(Instant.ofEpochMilli(world.wallMs()), within(1, ChronoUnit.HOURS));
+    }
+
+    private static void moveTo(Stage stage, long dateMs) {
+        stage.world.moveDateOn(Duration.ofMillis(dateMs - stage.world.wallMs()));
+        stage.runFor(15);
+    }
+}
