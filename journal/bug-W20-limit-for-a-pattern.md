@@ -1,6 +1,6 @@
 # W20. A limit for `finance.*` is accepted, and binds nobody
 
-Status: open
+Status: fixed
 
 The topology lists a limit for `finance.*`. It is accepted, and does not bind the tenant `finance.tax`.
 
@@ -8,6 +8,6 @@ The topology lists a limit for `finance.*`. It is accepted, and does not bind th
 
 **Cause.** `TenantLimit` takes any text for a name, and only `*` alone is a pattern.
 
-**Right.** The name is refused. No fix was tried.
+**Fix.** A new topology, or a change, may not add a name with `*` in it, other than `*` alone. One that is in force may stay, so stored topologies still open.
 
-**Expected failure.** `TenantPatternTest.aNewLimitWhoseNameLooksLikeAPatternIsRefused` reproduces it in a unit test.
+**Test.** `TenantPatternTest.aNewLimitWhoseNameLooksLikeAPatternIsRefused`.

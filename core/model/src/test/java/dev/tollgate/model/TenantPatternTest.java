@@ -2,13 +2,11 @@ package dev.tollgate.model;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TenantPatternTest {
     @Test
-    @KnownBug("W20")
     void aNewLimitWhoseNameLooksLikeAPatternIsRefused() {
         List<Site> sites = List.of(new Site("a", "r", 1, 100));
         ClusterConfig founding = ClusterConfig.found(new Topology(sites, List.of()));
