@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. It is history, so an older entry may
 describe code that a later one replaced. [The manual](../README.md#the-manual) describes the product as it is.
 
-Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#known-issues) are those that are open. [Some work was left out](unreleased-work.md).
+Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#known-issues) are those that are open. Some work was left out, [before](unreleased-work.md) and [after 0.4.0](work-after-0-4-0.md).
 
 ## Admitting more
 
@@ -36,6 +36,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Splitting what every feature touches](room-to-grow.md)
 - [Founding, and cells that go back in time](founding.md)
 - [Replicating the ledger](replication.md)
+- [Replicas compare their ledgers](replicas-compare-ledgers.md)
 - [The restart rule](restart-rule.md)
 - [Failover and cold starts](failover.md)
 - [Storing decisions for ever](storage.md)

@@ -1,0 +1,23 @@
+# Work after 0.4.0 that was left out
+
+Commit 55539368, which is in the history of main, holds work that was never released. Its own commits were lost, so it is one commit of their tree.
+It has live deadlines, preemptible and rigid work, nested limits, archives in object stores, standby replicas, restores as a new generation, and changes for speed and scale. It changed feature level 3, so its formats cannot be taken as they are.
+
+## Its fixes
+
+| bugs | what became of them |
+| --- | --- |
+| NEW500, NEW524, NEW525, NEW530, NEW610, NEW650 | 0.4.0 has them. They are fixed, and each has its file here. |
+| NEW611, NEW614, NEW730 | 0.4.0 has their causes, which are fixed as TS3, EN1 and FL1. |
+| The others, from NEW526 on | By their files, they need its features. That was read, and not run. |
+
+## Its own open bugs
+
+- A restore can overbook if the old cell runs on and the operator shortens its wait. `--leases-end-in` also shortens the wait for every other fenced cell.
+- After a busy leader's loss the p99 wait was 27 s. A later change brought it to 8 to 10.5 s, with a worse early median. At 70% of the peak, long waits last over 12 s.
+- In `faults added` a holder lost its lease, probably by the emulator's restart ([FL2](bug-FL2-extend-cuts-the-wan.md)). `archive-s3` failed once, with no known cause.
+- Under overload, Spark moved 8 to 10 times the bytes.
+- Seed 608115 ends with a site withheld, and in seed 614272 speeds use 108% of a link.
+- With 300 sites, the loss of the busiest leader's site cost 15,994 leases.
+- Rigid work is stopped needlessly (NEW791 and NEW792). Fixes for a repeated restore and for the audit (NEW750 and NEW751) were on a branch that is lost.
+- Its `NoisyNeighbourIT` was loosened, and its `CrashPointsTest` failed in its last run.
