@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
@@ -134,6 +135,39 @@ class TopologyTest {
             Calls.Reply reply = agent.put("/v1/cells/us", "{\"sites\": [\"fra\"]}");
             assertThat(reply.status()).isEqualTo(503);
             return reply.text().contains("Another change came first");
+        });
+    }
+
+    @Test
+    void noCellIsFencedThatAThirdHearsUnknownToTheFirst() throws Exception {
+        long[] none = {};
+        CellReport hearsUs = new CellReport(
+                2,
+                "ap",
+                null,
+                0,
+                0,
+                List.of(),
+                none,
+                none,
+                none,
+                new double[0],
+                new boolean[0],
+                List.of(),
+                none,
+                none,
+                none,
+                List.of(new CellReport.Contact(1, false, true, 0)),
+                List.of(),
+                0L,
+                0,
+                0);
+        ap.answers = request -> request instanceof Request.Report ? new Answer.Reported(hearsUs) : synced(FIRST);
+        start(FIRST, eu, ap);
+        await(() -> {
+            Calls.Reply reply = agent.post("/v1/cells/us/fence", "");
+            assertThat(reply.status()).isNotEqualTo(200);
+            return reply.text().contains("is still answering ap");
         });
     }
 

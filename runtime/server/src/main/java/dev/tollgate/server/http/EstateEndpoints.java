@@ -219,7 +219,7 @@ final class EstateEndpoints {
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
                 cell(name)
-                        .thenCompose(known -> fenceGuard.check(name))
+                        .thenCompose(known -> fenceGuard.check(name, deadline))
                         .thenCompose(allowed -> cluster.askAnyCell(new Request.Fence(name), name, deadline)),
                 Response::of);
     }

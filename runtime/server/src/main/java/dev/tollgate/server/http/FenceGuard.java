@@ -1,7 +1,10 @@
 package dev.tollgate.server.http;
 
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.ClusterRouter;
+import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.transport.Monotonic;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,15 +30,40 @@ final class FenceGuard {
         this.cluster = cluster;
     }
 
-    /** Fails unless each other cell answers, is fenced, or has been called lost too. */
-    CompletableFuture<Void> check(String cell) {
-        return cluster.versions(Set.of(cell)).thenAccept(others -> check(cell, others));
+    /** Fails unless each other cell answers, is fenced, or has been called lost too, and none that answers hears it. */
+    CompletableFuture<Void> check(String cell, Deadline deadline) {
+        return cluster.versions(Set.of(cell)).thenCompose(others -> {
+            if (cluster.fencedCells().contains(cell)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            checkSilent(cell, others);
+            return CompletableFuture.allOf(others.entrySet().stream()
+                    .filter(other -> other.getValue().isPresent())
+                    .map(other -> checkUnheardBy(other.getKey(), cell, deadline))
+                    .toArray(CompletableFuture[]::new));
+        });
     }
 
-    private synchronized void check(String cell, Map<String, OptionalLong> others) {
-        if (cluster.fencedCells().contains(cell)) {
-            return;
-        }
+    /** The cell that logs the fence may not hear this witness, though this node does. */
+    private CompletableFuture<Void> checkUnheardBy(String witness, String cell, Deadline deadline) {
+        int victim = cluster.estate().cellIndex(cell);
+        return cluster.ask(cluster.estate().cellIndex(witness), new Request.Report(), deadline)
+                .thenAccept(answer -> {
+                    if (answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded) {
+                        throw new HttpRefusal(
+                                503, "", witness + " did not say whether it hears " + cell + ". Send it again.");
+                    } else if (answer instanceof Answer.Reported reported
+                            && reported.report().peers().stream()
+                                    .anyMatch(peer -> peer.cell() == victim && peer.everHeard() && !peer.silent())) {
+                        throw new InvalidInputException(
+                                "cell",
+                                "is still answering " + witness
+                                        + ". Stop all its replicas for good, and then fence it.");
+                    }
+                });
+    }
+
+    private synchronized void checkSilent(String cell, Map<String, OptionalLong> others) {
         long nowMs = Monotonic.millis();
         calledLostAtMs.values().removeIf(atMs -> nowMs - atMs > WORD_LASTS.toMillis());
         calledLostAtMs
