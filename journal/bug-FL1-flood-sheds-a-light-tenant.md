@@ -17,3 +17,5 @@ Unreleased work had mended the same bug, as NEW730, but kept the third 429 and l
 **Tests.** `IntakeTest`, `ThrottleTest`, `RequestBodyTest`, and in `LeaderTest` two that expected 429 and now expect the admission.
 
 **Cost.** A leader that is held up answers late, where it answered 429.
+
+**Run again.** It passed 10 runs of 10 on two busy cores, where it had failed 5 of 9.

@@ -11,3 +11,5 @@ Found by `TopologyIT`, with 57 queries that got no decision, and traced by a mod
 **Tests.** `EmulatorTest.aNewSiteIsWiredInWhileConnectionsCountersAndCutsGoOn` and `CheckQuorumTest`. `TopologyIT` is unchanged.
 
 **Cost.** Cuts now outlast `--extend`. A new leader that is deaf gives up about 2 s later.
+
+**Run again.** On two cores that other work also used, `TopologyIT` passed once, and twice ran out its 400 s while still making progress, at loads of 145 to 280. Ten passes in a row are not shown.

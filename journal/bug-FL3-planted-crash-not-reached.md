@@ -9,3 +9,5 @@ Found by CI, and traced by a model: 1 of 350 plants was missed.
 **Fix.** A plant's trial goes on until its step comes, and fails after the same two minutes.
 
 **Test.** The plants themselves.
+
+**Run again.** Six runs of six passed on two busy cores.

@@ -11,4 +11,6 @@ Found by a model, by reading (also as FL11 to FL13). None had been seen to fail.
 | Spark's trials have leases of 10 s, and ran beside other clusters. | They run alone: [FL6](bug-FL6-ci-overbooks-its-machine.md). |
 | `SlowVotesTest` demands exactly one term, and a stall might start another. | Unchanged. Its replicas share one JVM, and `ElectionTimer` discounts the silence during a stall of its own process. |
 
+Another model checked these changes, and found that I had repeated too few of the short waits in virtual time. The rest were added. A reopened cluster's queries may wait 3 s, where they had none.
+
 **Not chosen.** Counting only the successor's elections in `SlowVotesTest`. That would pass a hand-back in which a third replica led in between.

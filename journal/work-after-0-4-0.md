@@ -21,3 +21,14 @@ It has live deadlines, preemptible and rigid work, nested limits, archives in ob
 - With 300 sites, the loss of the busiest leader's site cost 15,994 leases.
 - Rigid work is stopped needlessly (NEW791 and NEW792). Fixes for a repeated restore and for the audit (NEW750 and NEW751) were on a branch that is lost.
 - Its `NoisyNeighbourIT` was loosened, and its `CrashPointsTest` failed in its last run.
+
+## What the fixes of 0.5.0 cost
+
+`bin/tollgate bench peak --warm-up 10 --seconds 10`, on 32 cores, with the two builds in turn. The machine ran nothing else, but its host was busy.
+
+| build | decisions a second | p99 wait, ms |
+| --- | --- | --- |
+| 0.4.0, 529ccf88 | 19,633, 23,147, 29,069 | 944, 406, 335 |
+| f6c9fb63 | 19,601, 23,927, 25,557 | 475, 393, 365 |
+
+The runs differ more than the builds do. No fix was timed by itself.

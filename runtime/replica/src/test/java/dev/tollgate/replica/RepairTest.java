@@ -103,8 +103,8 @@ class RepairTest {
     void backupsTakenUnderLoadHoldEveryEarlierDecision() throws Exception {
         List<Decision> decisions;
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
-            decisions = cell.admit("before", 150);
             cell.awaitAgreement();
+            decisions = cell.admit("before", 150);
             CompletableFuture<?> load = CompletableFuture.runAsync(() -> cell.admit("during", 300));
             for (int replica = 0; replica < 3; replica++) {
                 Backup.take(DataFolder.existing(cell.folder(replica)), root.resolve("restored/r" + replica));

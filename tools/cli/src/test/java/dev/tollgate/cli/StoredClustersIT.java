@@ -200,7 +200,7 @@ class StoredClustersIT {
     /** Those that fit may wait, since a loan that comes late rightly gets a query refused. */
     private List<JsonNode> fill(String tenant, String site, int freeCores) {
         assertThat(freeCores).as("free for %s at %s", tenant, site).isNotNegative();
-        List<JsonNode> admitted = Stream.generate(() -> query(HOMES.get(0), tenant, site, SMALL_CORES, 30))
+        List<JsonNode> admitted = Stream.generate(() -> query(HOMES.get(0), tenant, site, SMALL_CORES, 3))
                 .limit(freeCores / SMALL_CORES)
                 .toList();
         admitted.forEach(query -> assertThat(admits(query)).as("%s fits", query).isTrue());

@@ -95,6 +95,11 @@ final class FolderWatch {
         assertThat(faults).isEmpty();
     }
 
+    /** A restored folder is excused only until its mark is gone, which a sync must then make durable. */
+    synchronized void assertNoneAwaitsASync() {
+        assertThat(awaitingMark).as("folders whose marks are not durably gone").isEmpty();
+    }
+
     synchronized void assertWasUnsealed(Path folder) {
         assertThat(seenUnsealed)
                 .withFailMessage("%s kept its seal, though its replica has stored records elsewhere", folder)

@@ -79,6 +79,7 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
     List<CrashPoint> findPoints() throws IOException, InterruptedException {
         play();
         folders.assertNoneFailed();
+        folders.assertNoneAwaitsASync();
         return found;
     }
 

@@ -1,5 +1,7 @@
 package dev.tollgate.simulation.faults;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.ledger.Entry;
@@ -24,6 +26,19 @@ class JobsTest {
                         "poll", "hang-up", "shrink", "replacement heard of", "resume heard of", "start after a resume"))
                 .allSatisfy(
                         kind -> assertThat(campaign.counts().get(kind)).as(kind).isGreaterThan(100));
+    }
+
+    @Test
+    void aPollOfAReplacementThatFreesTheOldRoomIsCaught() {
+        Map<String, String> replaced = new HashMap<>();
+        Tampering freeing = PlantedBugs.inEntries(entry -> {
+            if (entry instanceof Entry.Admit admit) {
+                replaced.put(admit.query().id(), admit.query().replaces());
+            }
+            String old = entry instanceof Entry.Renew renew ? replaced.remove(renew.id()) : null;
+            return old == null ? entry : new Entry.Complete(old, null);
+        });
+        assertThat(firstCatch(HoldersFit.class, freeing)).isPresent();
     }
 
     @Test

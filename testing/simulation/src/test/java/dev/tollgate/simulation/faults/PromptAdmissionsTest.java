@@ -48,4 +48,40 @@ class PromptAdmissionsTest {
 
         assertThat(regions.reasonFor(regions.pinned(cell, "eu0", 1))).isEqualTo(Reasons.NO_CAPACITY);
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Regions.NA, Regions.EU, Regions.AP})
+    void anyCellHasEveryOtherKindOfLimitAtOnce(int cell) {
+        Regions limited = new Regions(
+                new TenantLimit("mover", null, 1.0, null),
+                new TenantLimit("*", 8.0, null, null),
+                Regions.guaranteed("promised", "eu1", 300),
+                Regions.withDailyBudget("spender", 0.2));
+
+        for (int i = 0; i < 2; i++) {
+            limited.admit(limited.streaming(cell, "na0", "na1", 0.4).withTenant("mover"));
+            limited.admit(limited.pinned(cell, "eu0", 4).withTenant("unlisted" + i));
+            limited.admit(limited.pinned(cell, "eu1", 150).withTenant("promised"));
+            limited.admit(limited.costing(cell, 0.09).withTenant("spender"));
+        }
+    }
+
+    @Test
+    void aLimitThatIsLiftedAfterItsOwnersFenceBindsNoLonger() {
+        int owner = regions.ownerOf("cores:etl");
+        regions.loseAndFence(owner);
+        regions.setTenants();
+
+        regions.admit((owner == Regions.NA ? regions.pinned(Regions.EU, "eu0", 30) : regions.pinned(Regions.NA, "na0", 30)).withTenant("etl"));
+    }
+
+    @Test
+    void whatIsReleasedAfterAWorkersLossIsFreeAtOnce() {
+        String running = regions.admit(regions.pinned(Regions.NA, "na0", 224));
+        regions.stage.world.setHealthyMillicores(regions.estate().siteIndex("na0"), 160_000);
+        assertThat(regions.reasonFor(regions.pinned(Regions.NA, "na0", 10))).isEqualTo(Reasons.NO_CAPACITY);
+
+        regions.complete(running);
+        regions.admit(regions.pinned(Regions.NA, "na0", 160));
+    }
 }

@@ -1,5 +1,10 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.replay.world.World;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.model.Estate;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.ledger.Batch;
@@ -17,5 +22,11 @@ class OldNodesCanReadTest {
         assertThatThrownBy(() ->
                         check.proposed(null, new Batch(1, 2, 0, List.of(new Entry.Barrier(), new Entry.Renew("q")))))
                 .isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void everySeedIsChecked() {
+        World world = new World(Estate.of(ThreeContinents.TOPOLOGY), Policies.named(Policies.DEFAULT));
+        assertThat(Invariant.all(world)).hasAtLeastOneElementOfType(OldNodesCanRead.class);
     }
 }
