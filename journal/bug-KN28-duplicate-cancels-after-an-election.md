@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** A cancellation rejected an undecided ID, whoever's name it bore. The clients first read whose query waits, but a new leader knows no waiter, and may hear the duplicate first.
 
 **Fix.** The leader decides, in `Withdrawals`. A named cancellation leaves another holder's query in line. While another holder asks for the ID, or may have yet to ask a new leader, it only takes back the caller's own submit, and gets 429.
-A new leader allows the 5 s that any waiter has to repeat its request.
+A new leader allows the 5 s that any waiter has to repeat its request. A tester then showed that a stopped submitter still rejected a query that another waited to resume. That query now stays in line.
 
 **What lost.** Never rejecting the ID for a named cancellation. A late submit would then be admitted for nobody, unless the ledger kept every withdrawn name.
 

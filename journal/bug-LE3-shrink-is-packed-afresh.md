@@ -6,7 +6,8 @@ Found by a tester that was a model. On draining sites, a query of 24 unsplittabl
 
 **Cause.** The old room was searched afresh, which is a nearly exact packing problem. The old placement was never tried.
 
-**Fix.** If that search fails, `KeptInPlace` ties each unsplittable input that the replacement keeps, whole or smaller, to its old copy and site, and the planner tries again.
+**Fix.** If that search fails, `KeptInPlace` ties each unsplittable input that the replacement keeps, whole or smaller, to its old copy and route, and the planner tries again.
+The first version allowed only the site where the input ran. A tester showed that this forbids the read of an input that had moved.
 
 **Cost.** Such a replacement reads the old query from the history, and is planned once more.
 

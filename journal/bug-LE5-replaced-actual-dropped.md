@@ -7,7 +7,7 @@ Found by a tester that was a model. The old ID was completed with 900 GB and the
 **Cause.** Figures travel in the release event, and a replaced query's is written at the replacement, before its holder completes it.
 
 **Fix.** From `Capability.REPORTS_OF_REPLACED_QUERIES` on, the completion that frees the old room writes a `report` event, which usage adds up. That happens once, so a repeat counts nothing twice.
-As with any lease, figures that come after its time has run out are not kept.
+As with any lease, figures that come after its time has run out are not kept. The clients' `replace` still sends none: [NEW2008](bug-NEW2008-clients-replace-sends-no-figures.md).
 
 **What lost.** Writing the release later would have changed what the audit and every reader of events rely on.
 

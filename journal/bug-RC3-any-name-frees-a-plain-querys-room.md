@@ -7,7 +7,7 @@ Found by a tester that was a model. A process resumed an old ID too late, and le
 **Cause.** The ledger kept no names for a query that bore none, and took "no names" for "any name".
 
 **Fix.** From `Capability.KNOWN_HOLDERS` on, only the name in its replacement's label, or an ending with no name, frees that room. That is what the manual said.
-The first version forgot that the Java client ends a shared query as `no name`, which now counts as the name of a query that has none.
+The first version forgot that the Java client ends a shared query as `no name`, which now passes for any query that nobody has resumed.
 
 **Cost.** A plain query that was replaced before the level rose keeps its room until an ending with no name, or until its time runs out.
 

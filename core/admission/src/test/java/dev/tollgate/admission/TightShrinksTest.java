@@ -13,27 +13,34 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TightShrinksTest {
     private static final List<String> SITES = List.of("a", "b", "c", "d", "e", "f");
 
     /** The sites have shrunk to a core each, so the old room is all that there is. */
-    @Test
-    void aQueryOfManyUnsplittableInputsCanDropItsSmallest() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueryOfManyUnsplittableInputsCanDropItsSmallest(boolean oneMoves) {
         List<String> outcomes = IntStream.range(0, 100)
-                .mapToObj(seed -> shrink(new Random(seed)))
+                .mapToObj(seed -> shrink(new Random(seed), oneMoves))
                 .toList();
         assertThat(outcomes).containsOnly("admit");
     }
 
-    private static String shrink(Random random) {
+    private static String shrink(Random random, boolean oneMoves) {
         List<Input> inputs = Stream.generate(() -> input(random))
                 .limit(24)
                 .sorted(Comparator.comparingDouble(Input::cores))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (oneMoves) {
+            inputs.add(new Input("small", List.of("a"), 1, 1, 0, false, "join", null));
+            inputs.add(new Input("large", List.of("b"), 9, 1, 0, false, "join", null));
+        }
         OneCell cell = new OneCell(topology(200), Policies.named(Policies.DEFAULT));
         cell.submit(0, Query.of("old", 600, inputs).withValue(1000), 100);
         cell.at(1, () -> cell.leader.request(new Request.Amend(topology(1), 1), unheard -> {}, cell.now()));

@@ -28,6 +28,7 @@ class WithdrawalsTest {
         a new leader hears the duplicate's submit late  | submit:a elect cancel:b submit:b submit:a            | a
         a new leader hears the duplicate's submit first | submit:a elect submit:b cancel:b submit:a            | a
         an election has put the duplicate ahead         | elect submit:b submit:a - - - - - cancel:b submit:a  | a
+        a submitter leaves its query to a resumer       | submit:a resume:b cancel:a                           | a
         a new leader spends an ID that no other wants   | submit:a elect cancel:a - - - - cancel:a submit:a    | cancelled
         """)
     void aHolderCancelsOnlyWhatIsItsOwn(String name, String steps, String outcome) {
@@ -40,6 +41,8 @@ class WithdrawalsTest {
             switch (words[0]) {
                 case "submit" -> cell.submit(0, Holder.named(query("job").withMaxWaitS(100), holder), 100);
                 case "cancel" -> cell.leader.request(new Request.Cancel("job", holder), unheard -> {}, cell.now());
+                case "resume" ->
+                    cell.leader.request(new Request.Resume("job", holder, 60_000), unheard -> {}, cell.now());
                 case "elect" -> cell.elect();
                 default -> {}
             }

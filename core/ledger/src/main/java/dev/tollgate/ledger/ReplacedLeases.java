@@ -180,11 +180,10 @@ final class ReplacedLeases {
     /** Whether the query's room is kept for a holder that is not known by that name. */
     boolean isAnothers(String id, String holder) {
         List<String> names = holderNames.get(id);
-        return names == null
-                ? byId.containsKey(id)
-                        && !holder.equals(Holder.NO_NAME)
-                        && accounts.estate().has(Capability.KNOWN_HOLDERS)
-                : !names.contains(holder);
+        if (!accounts.estate().has(Capability.KNOWN_HOLDERS)) {
+            return names != null && !names.contains(holder);
+        }
+        return byId.containsKey(id) && !holder.equals(Holder.NO_NAME) && (names == null || !names.contains(holder));
     }
 
     /** The holder has ended this query itself. */

@@ -8,6 +8,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ class SupersededPromisesTest {
         no name speaks for a query that bore none     |   | less:r complete:q:b cancel:q:b            | 60
         nor a stranger's, if its replacement has one  |   | less:r:a complete:q:b cancel:q:b          | 60
         a shared query's client frees its room        |   | less:r:a complete:q:no_name               | 20
+        a sharing client frees a named query's room   | a | less:r:b complete:q:no_name               | 20
         a plain query goes by its replacement's name  |   | less:r:a complete:q:a                     | 20
         the old promise has not quite run out         | a | 50 less:r:a 49 renew:r                    | 60
         the old promise runs out                      | a | 50 less:r:a 51                            | 20
@@ -77,6 +79,14 @@ class SupersededPromisesTest {
         Outcome.Found found =
                 (Outcome.Found) after(FeatureLevel.LATEST, submitter, steps).apply(new Entry.Read(id));
         assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", waitS));
+    }
+
+    @Test
+    @KnownBug("NEW2008")
+    void figuresThatFollowTheClientsOwnCompletionOfAReplacedQueryAreKept() {
+        TwoCells cells = after(FeatureLevel.LATEST, "a", "less:r:a complete:q:a");
+        cells.apply(new Entry.Complete("q", new Actual(900.0, null), "a"));
+        assertThat(cells.history.events()).anyMatch(Event.Report.class::isInstance);
     }
 
     @Test

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fitting unsplittable inputs into just the room that they had is a packing problem, which a search can miss. So this ties each
- * one that a replacement keeps, whole or smaller, to the copy that it was read from and the site where it ran.
+ * one that a replacement keeps, whole or smaller, to the copy that it was read from and its route from there.
  */
 final class KeptInPlace {
     /** Inputs need no names, so these tell which old one an input continues. The surest comes first. */
@@ -65,7 +65,7 @@ final class KeptInPlace {
         Optional<Placement.Part> found = freeParts.stream()
                 .filter(part -> continues.test(input, inputOf(part))
                         && input.sites().contains(part.route().get(0))
-                        && allows(input.allowedSites(), part.site())
+                        && part.route().stream().allMatch(site -> allows(input.allowedSites(), site))
                         && allows(next.computeSites(), part.site()))
                 .findFirst();
         found.ifPresent(part -> {
@@ -80,7 +80,7 @@ final class KeptInPlace {
                             input.outputGb(),
                             false,
                             input.group(),
-                            List.of(part.site())));
+                            part.route()));
         });
         return found.isPresent();
     }
