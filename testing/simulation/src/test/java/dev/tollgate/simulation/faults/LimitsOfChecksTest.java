@@ -166,7 +166,11 @@ class LimitsOfChecksTest {
         if (heard) {
             regions.complete(large);
         }
-        regions.admit(regions.pinned(owner, "na1", 40).withReplaces(small));
+        // No leader plans such a growth, so it is planted in the log.
+        regions.stage.world.setTampering(PlantedBugs.inEntries(entry -> entry instanceof Entry.Admit admit
+                ? new Entry.Admit(admit.query(), ((Event.Admit) admission(admit.query(), 40_000, 0)).decision())
+                : entry));
+        regions.admit(regions.pinned(owner, "na1", 10).withReplaces(small));
     }
 
     private static void takeALoanBackAfter(double seconds) {
