@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +65,14 @@ class ResidencyTest {
                 .hasMessageContaining(REFUSAL);
         assertThatThrownBy(
                         () -> spark.sparkContext().textFile(link.toString(), 1).count())
+                .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    @KnownBug("NEW2056")
+    void aHardLinkInAnOpenFolderFreesNoRows() throws IOException {
+        Path link = Files.createLink(lake.resolve("own/pay.csv"), file);
+        assertThatThrownBy(() -> spark.read().text(link.toString()).collectAsList())
                 .hasMessageContaining(REFUSAL);
     }
 

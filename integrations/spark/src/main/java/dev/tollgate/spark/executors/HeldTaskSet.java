@@ -2,9 +2,12 @@ package dev.tollgate.spark.executors;
 
 import dev.tollgate.spark.PlacementException;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskFailedReason;
+import org.apache.spark.TaskKilled;
 import org.apache.spark.TaskNotSerializableException;
 import org.apache.spark.scheduler.DirectTaskResult;
 import org.apache.spark.scheduler.Pool;
@@ -60,6 +63,7 @@ public final class HeldTaskSet extends TaskSetManager {
     }
 
     private final TaskSchedulerImpl scheduler;
+    private final ConcurrentMap<Long, Slots> slotsByTask = new ConcurrentHashMap<>();
 
     private HeldTaskSet(TaskSchedulerImpl scheduler, TaskSet tasks) {
         super(scheduler, tasks, scheduler.maxTaskFailures(), scheduler.healthTrackerOpt(), new SystemClock());
@@ -104,6 +108,7 @@ public final class HeldTaskSet extends TaskSetManager {
             return offer;
         }
         long task = offer._1().get().taskId();
+        slotsByTask.put(task, slots);
         slots.take(
                 taskInfos().apply(task),
                 () -> scheduler.taskIdToTaskSetManager().containsKey(task)
@@ -113,12 +118,19 @@ public final class HeldTaskSet extends TaskSetManager {
 
     @Override
     public void handleSuccessfulTask(long task, DirectTaskResult<?> result) {
+        slotsByTask.remove(task);
         super.handleSuccessfulTask(task, result);
         offerAgain();
     }
 
     @Override
     public void handleFailedTask(long task, Enumeration.Value state, TaskFailedReason reason) {
+        Slots slots = slotsByTask.remove(task);
+        if (slots != null
+                && reason instanceof TaskKilled killed
+                && killed.reason().equals(TaskWatch.KILL_REASON)) {
+            slots.lapse();
+        }
         super.handleFailedTask(task, state, reason);
         offerAgain();
     }

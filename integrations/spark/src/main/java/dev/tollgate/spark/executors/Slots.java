@@ -46,6 +46,8 @@ public final class Slots implements AutoCloseable {
     private final Supplier<Duration> timeLeft;
     private final List<Started> running = new ArrayList<>();
     private boolean full;
+    private volatile boolean lapsed;
+    private volatile boolean forChore;
 
     /** Tasks run only while {@code timeLeft} is positive. End with {@link #awaitLastTask}. */
     public Slots(Settings.Site site, int count, Supplier<Duration> timeLeft) {
@@ -60,6 +62,7 @@ public final class Slots implements AutoCloseable {
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
     public static <T> T forChore(SparkContext context, Pin pin, Supplier<T> job) {
         Slots slots = new Slots(pin.site(), pin.cores(), () -> CHORE_TIME);
+        slots.forChore = true;
         try (slots) {
             return slots.during(context, job);
         } finally {
@@ -107,7 +110,17 @@ public final class Slots implements AutoCloseable {
 
     synchronized boolean hasFree() {
         full = inUse() >= count;
-        return !full && isLeased();
+        return !full && !lapsed && isLeased();
+    }
+
+    /** A chore may run again. */
+    void lapse() {
+        lapsed = !forChore;
+    }
+
+    /** Whether an executor has taken the lease for lost. Its holder must too, since a task that ran again could write twice. */
+    public boolean haveLapsed() {
+        return lapsed;
     }
 
     /** At the last offer. */

@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * only for the time that it last promised.
  */
 final class TaskWatch {
+    static final String KILL_REASON = "by Tollgate, since its lease has ended";
+
     private static final Logger LOG = LoggerFactory.getLogger(TaskWatch.class);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
     private static final Duration BETWEEN_ASKS = Duration.ofMillis(500);
@@ -39,7 +41,7 @@ final class TaskWatch {
     private final SparkEnv env = SparkEnv.get();
     private final String slots;
     private final List<Running> tasks = new ArrayList<>();
-    private volatile long untilNanos;
+    private volatile long untilNanos = System.nanoTime();
     private volatile Duration mostCpu = MOST_CPU_WITHOUT_DRIVER;
 
     private final class Running {
@@ -61,7 +63,7 @@ final class TaskWatch {
             long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
             if (cpuNanosAtKill < 0) {
                 cpuNanosAtKill = Math.max(0, cpuNanos);
-                task.kill(true, "by Tollgate, since its lease has ended");
+                task.kill(true, KILL_REASON);
             } else if (cpuNanos - cpuNanosAtKill > mostCpu.toNanos()
                     && !env.executorId().equals("driver")) {
                 LOG.error("A task goes on computing after its lease has ended, so this executor exits.");
@@ -83,7 +85,7 @@ final class TaskWatch {
                 Threads.start(watch::run);
                 BY_SLOTS.put(slots, watch);
             }
-            watch.untilNanos = System.nanoTime() + timeLeft.toNanos();
+            watch.hear(System.nanoTime(), timeLeft);
             watch.tasks.add(watch.new Running(task));
         }
     }
@@ -120,7 +122,16 @@ final class TaskWatch {
         long sentNanos = System.nanoTime();
         Duration left = RpcUtils.makeDriverRef(LeaseTimes.NAME, env.conf(), env.rpcEnv())
                 .askSync(slots, Scala.tag(Duration.class));
-        mostCpu = left.compareTo(Duration.ZERO) > 0 ? MOST_CPU_WITHOUT_DRIVER : MOST_CPU_AFTER_KILL;
-        untilNanos = sentNanos + left.toNanos();
+        hear(sentNanos, left);
+    }
+
+    /** A slow answer understates the time, so only the lease's end takes back an earlier promise. */
+    private synchronized void hear(long sinceNanos, Duration left) {
+        boolean ended = left.compareTo(Duration.ZERO) <= 0;
+        long promisedNanos = sinceNanos + left.toNanos();
+        mostCpu = ended ? MOST_CPU_AFTER_KILL : MOST_CPU_WITHOUT_DRIVER;
+        if (ended || promisedNanos - untilNanos > 0) {
+            untilNanos = promisedNanos;
+        }
     }
 }

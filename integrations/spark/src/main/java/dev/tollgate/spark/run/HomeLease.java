@@ -147,7 +147,7 @@ public final class HomeLease {
                 seenNanos = System.nanoTime();
             }
             PlacementException why = stopped;
-            if (why == null && !lease.isHeld()) {
+            if (why == null && (!lease.isHeld() || slots.haveLapsed())) {
                 why = lease.loss();
             } else if (why == null && System.nanoTime() - seenNanos > Executors.WAIT.toNanos()) {
                 why = application.executors.noneAt(home);

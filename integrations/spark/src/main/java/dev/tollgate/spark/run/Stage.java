@@ -69,7 +69,7 @@ final class Stage {
         settings = application.settings;
         placement = reservation.placement();
         lease = new Lease(reservation);
-        supervisor = new Supervisor(statement.session, lease::check, reservation::down);
+        supervisor = new Supervisor(statement.session, this::checkLease, reservation::down);
         toRun = demand.works().stream()
                 .filter(work -> demand.of(work).first() >= 0)
                 .toList();
@@ -112,6 +112,13 @@ final class Stage {
     private boolean releaseAfterLastTask(boolean completed) {
         slots.values().forEach(Slots::awaitLastTask);
         return lease.release(completed, this::actual);
+    }
+
+    private void checkLease() {
+        lease.check();
+        if (slots.values().stream().anyMatch(Slots::haveLapsed)) {
+            throw lease.loss();
+        }
     }
 
     private Actual actual() {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -26,6 +28,7 @@ class TaskWatchTest {
     private static volatile CountDownLatch began;
     private static volatile CountDownLatch interrupted;
     private static volatile CountDownLatch mayEnd;
+    private static volatile Process script;
 
     private SparkSession spark;
 
@@ -74,6 +77,63 @@ class TaskWatchTest {
         mayEnd.countDown();
         released.join();
         assertThat(Slots.timeLeft(slots.id)).isZero();
+    }
+
+    /** The answer says that less time is left than it took to come, as after a pause of the driver. */
+    @Test
+    void aSlowAnswerTakesBackNoEarlierPromise() throws InterruptedException {
+        CountDownLatch asked = new CountDownLatch(4);
+        try (Slots slots = slots(() -> {
+            if (began.getCount() > 0) {
+                return Duration.ofHours(1);
+            }
+            asked.countDown();
+            return Duration.ofNanos(1);
+        })) {
+            var unused = startTask(slots);
+            asked.await();
+            assertThat(interrupted.getCount()).isOne();
+        }
+    }
+
+    @Test
+    void aTaskThatItsExecutorHasStoppedIsNotRunAgainThoughTheLeaseIsHeld() throws InterruptedException {
+        try (Slots slots = slots(
+                () -> began.getCount() == 0 && interrupted.getCount() > 0 ? Duration.ZERO : Duration.ofHours(1))) {
+            JavaFutureAction<Void> job = startTask(slots);
+            interrupted.await();
+            mayEnd.countDown();
+            while (!slots.haveLapsed() && !job.isDone()) {
+                Thread.sleep(10);
+            }
+            slots.awaitIdle();
+            assertThat(slots.hasFree()).isFalse();
+            assertThat(job.isDone()).isFalse();
+        }
+    }
+
+    @Test
+    @KnownBug("NEW2055")
+    void aProcessThatATaskHasStartedEndsWithItsLease() throws InterruptedException {
+        try (Slots slots = slots(() -> began.getCount() > 0 ? Duration.ofHours(1) : Duration.ZERO)) {
+            var unused = slots.during(
+                    spark.sparkContext(),
+                    () -> JavaSparkContext.fromSparkContext(spark.sparkContext())
+                            .parallelize(List.of(1), 1)
+                            .foreachAsync(row -> {
+                                script = new ProcessBuilder("sleep", "60").start();
+                                began.countDown();
+                                script.getInputStream().readAllBytes();
+                            }));
+            began.await();
+            try {
+                assertThat(script.waitFor(10, TimeUnit.SECONDS))
+                        .as("the script has ended")
+                        .isTrue();
+            } finally {
+                script.destroy();
+            }
+        }
     }
 
     private static Slots slots(Supplier<Duration> timeLeft) {
