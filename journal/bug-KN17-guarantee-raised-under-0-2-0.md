@@ -10,4 +10,4 @@ On 0.2.0, a tenant's guarantee is raised while earlier queries fill the site, an
 
 **Right.** A raise never takes effect at another guarantee's cost. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts KN17`. That script has not yet been seen to show it in its present form.
+**Expected failure.** `testing/bugs/run --scripts KN17` shows it.

@@ -10,4 +10,4 @@ A relay has a folder that is not `immutable`. Under the `baseline` or `restricte
 
 **Right.** The relay deploys, as in 0.3.0. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts KN37`. That script has not yet been seen to show it in its present form. It only reads the manifests. No Kubernetes was run.
+**Expected failure.** `testing/bugs/run --scripts KN37` shows it. It only reads the manifests. No Kubernetes was run.

@@ -2,7 +2,7 @@
 
 Status: open
 
-A trace has four runs of a job that comes every 36 hours. The pause after the last run is not counted, so the month's bill comes out too high.
+A trace has twelve runs of a job that comes every 36 hours. The pause after the last run is not counted, so the month's bill comes out too high.
 
 **Found by** a model's reading of the journal, the manual and parts of the code.
 

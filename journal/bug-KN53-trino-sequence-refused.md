@@ -10,4 +10,4 @@ Through the Trino gateway, in a session with no schema, a select from `TABLE(seq
 
 **Right.** It runs. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts KN53`. That script has not yet been seen to show it in its present form.
+**Expected failure.** `testing/bugs/run --scripts KN53` shows it.

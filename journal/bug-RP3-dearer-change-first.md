@@ -10,4 +10,4 @@ For the CSV example of docs/import.md, the first advice adds five servers and $3
 
 **Right.** A tie is broken by cost. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RP3`. That script has not yet been seen to show it in its present form.
+**Expected failure.** `testing/bugs/run --scripts RP3` shows it.

@@ -11,4 +11,4 @@ With a tenant's `max_query_usd` at 0.01, no tenant is named, and "No change was 
 
 **Right.** Each limit is named, with its tenant. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RP4`. That script has not yet been seen to show it in its present form. It covers only the first case.
+**Expected failure.** `testing/bugs/run --scripts RP4` shows it. It covers only the first case.

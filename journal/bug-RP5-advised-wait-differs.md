@@ -6,8 +6,8 @@ A trace ends busy, and its report advises a wait, with 40% refused. `what-if --m
 
 **Found by** a tester that was a model.
 
-**Cause.** Not traced. It is likely that they differ on the queries that get in only after the trace's end.
+**Cause.** The report's trial lets no query wait past the last arrival, and `what-if` does.
 
 **Right.** The same figures, as docs/reports.md promises. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RP5`. That script has not yet been seen to show it in its present form.
+**Expected failure.** `testing/bugs/run --scripts RP5` shows it.

@@ -10,4 +10,4 @@ A day's trace costs $100, and `max_monthly_usd` is 1,000. The command says 0% re
 
 **Right.** Each figure says whether it is the trace's or the month's. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RP6`. That script has not yet been seen to show it in its present form.
+**Expected failure.** `testing/bugs/run --scripts RP6` shows it.

@@ -10,4 +10,4 @@ For 15 minutes of `calm`, and both examples of docs/import.md, the map of the si
 
 **Right.** A sentence, or visible marks. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RP7`. That script has not yet been seen to show it in its present form. It covers only the map.
+**Expected failure.** `testing/bugs/run --scripts RP7` shows it. It covers only the map.

@@ -8,4 +8,4 @@ A name filter with no match shows nothing. "$792 more" stands above $1,230 and $
 
 **Right.** A sentence for no match, figures that add up, and plain wording. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RP8`. That script has not yet been seen to show it in its present form. It covers only "1 queries".
+**Expected failure.** `testing/bugs/run --scripts RP8` shows it. It covers only "1 queries".

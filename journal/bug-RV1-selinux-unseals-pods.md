@@ -10,4 +10,4 @@ On Kubernetes with SELinux, most of a cell's pods are made anew at once, as afte
 
 **Right.** The cell serves. A fixed level may do it, if an equal label leaves the change time alone. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts RV1`. That script has not yet been seen to show it in its present form. It only reads the manifests. Nothing was run under SELinux.
+**Expected failure.** `testing/bugs/run --scripts RV1` shows it. It only reads the manifests. Nothing was run under SELinux.

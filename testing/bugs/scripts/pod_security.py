@@ -15,7 +15,7 @@ from rig.workspace import Workspace
 
 def case(policy: str) -> Verdict:
     folder = {"name": "d", "site": "a", "path": "/data", "tenants": ["*"], "immutable": CONTROL}
-    hosts = {"sites": {"a": [f"a-{n}.tollgate.svc" for n in range(3)]}, "reroutes": False}
+    hosts = {"sites": {"a": [f"a-{n}.tollgate.svc" for n in range(12)]}, "reroutes": False}
     with Workspace() as work:
         files = {"topology": mesh({"a": "r"}), "hosts": hosts, "expose": {"folders": [folder]}}
         options = [f"--{name}={work.save(f'{name}.json', content)}" for name, content in files.items()]

@@ -24,7 +24,7 @@ def limit_not_named(report: Report) -> Verdict:
 
 
 def advised_wait_differs(report: Report) -> Verdict:
-    report.write(two_sites(), [transfer(at_s, 128, 50) for at_s in (0, 10, 300, 700, 710)])
+    report.write(two_sites(), [transfer(200 * pair + lag_s, 128, 50) for pair in range(6) for lag_s in (0, 10)])
     advice = need([one for one in report.data()["changes"]["best"] if "max_wait_s" in one["description"]], "a wait")
     advised = advice[0]["trial"]["totals"]["refused_percent"]
     tried = report.data("what-if", "--max-wait-s", 60)["totals"][0]["refused_percent"]
@@ -58,7 +58,7 @@ def wrong_plural(report: Report) -> Verdict:
 
 def month_overstated(report: Report) -> Verdict:
     """A job of $60 runs every 36 hours, which is 20 times a month."""
-    report.write(two_sites(), [transfer(36 * 3600 * run + 60 * n) for run in range(4) for n in range(60)])
+    report.write(two_sites(), [transfer(36 * 3600 * run + 60 * n) for run in range(12) for n in range(60)])
     data = report.data()
     usd = data["totals"][0]["usd"] if data.get("traces_per_month") else None
     return usd is None or usd < 1260, f"a month costs $1200, and the report says {usd}"
