@@ -10,4 +10,4 @@ A trace has twelve runs of a job that comes every 36 hours. The pause after the 
 
 **Right.** The right month, or none. No fix was tried.
 
-**Expected failure.** `testing/bugs/run --scripts KN49`. That script has not yet been seen to show it in its present form.
+**Expected failure.** `testing/bugs/run --scripts KN49` shows it.
