@@ -1,6 +1,6 @@
 # FI12. `import` leaves out three things that it was given, with no notice
 
-Status: open
+Status: fixed
 
 With no `site` or `--result-site`, `output_gb` becomes 0. `--teams` does nothing if the users' column is called `tenant`. A CSV catalog's column `permitted_sites` is ignored, so its tables have no residency.
 
@@ -8,6 +8,6 @@ With no `site` or `--result-site`, `output_gb` becomes 0. `--teams` does nothing
 
 **Cause.** `QueryMaker` drops the first two, and `CatalogFile` the third.
 
-**Right.** A notice for each, as a log's unused columns get. No fix was tried.
+**Fix.** `import` counts the results and the teams that it leaves out, and names a catalog's unread columns. `permitted_sites` is refused, as other misnamed columns of residency were.
 
-**Expected failure.** `testing/bugs/run --scripts FI12` shows it.
+**Test.** `UnusedInputTest`.

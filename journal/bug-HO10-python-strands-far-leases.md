@@ -1,6 +1,6 @@
 # HO10. On SIGTERM, Python strands most of its leases if the cell is far away
 
-Status: open
+Status: fixed
 
 32 threads hold a lease of 600 s each, at a cell across three continents. The process ends 5.2 s after SIGTERM, and 23 leases stay held, though the cluster was answering.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `_exits.py` releases them one at a time, within 5 s for all.
 
-**Right.** All are cancelled. No fix was tried.
+**Fix.** Up to 128 threads release them side by side.
 
-**Expected failure.** `testing/bugs/run --scripts HO10` shows it.
+**Test.** `test_processes.py`: `test_an_ending_process_releases_its_leases_side_by_side`.

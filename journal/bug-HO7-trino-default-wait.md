@@ -1,6 +1,6 @@
 # HO7. A tenant's `default_max_wait_s` turns the Trino router's refusal into an empty HTTP 500
 
-Status: open
+Status: fixed
 
 The tenant has `default_max_wait_s` 120, the router has `max_wait_s` 0, and both sites are full. After 30 s, `SELECT 1` gets HTTP 500 with no text.
 
@@ -8,6 +8,6 @@ The tenant has `default_max_wait_s` 120, the router has `max_wait_s` 0, and both
 
 **Cause.** `Router` sends a wait of 0, which means the tenant's default, and the gateway gives up first.
 
-**Right.** HTTP 400, with the reason. No fix was tried.
+**Fix.** It sends a wait of 1 ms.
 
-**Expected failure.** `testing/bugs/run --scripts HO7`. That script has not yet been seen to show it in its present form.
+**Test.** `RouterTest.aRouterThatDoesNotWaitDoesNotAskForTheTenantsDefaultWait`.

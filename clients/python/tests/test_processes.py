@@ -20,7 +20,7 @@ import pytest
 from conftest import LONGEST_WAIT_S, until
 from virtual import held, usual
 
-from tollgate import Client, LeaseLost, Query, Unavailable
+from tollgate import Client, LeaseLost, Query, Unavailable, _exits
 
 QUERY: Query = {"id": "q", "duration_s": 60, "lease_s": 600, "inputs": []}
 FORK = multiprocessing.get_context("fork")
@@ -218,6 +218,18 @@ def test_the_stand_in_ends_with_a_killed_holder(node: Node) -> None:
     # The stand-in has this pipe too, so the call returns only once that has ended.
     ended = subprocess.run(command, stderr=subprocess.PIPE, timeout=LONGEST_WAIT_S, check=False)
     assert (ended.returncode, ended.stderr) == (-signal.SIGKILL, b"")
+
+
+def test_an_ending_process_releases_its_leases_side_by_side(monkeypatch: pytest.MonkeyPatch) -> None:
+    all_sent, answered = threading.Barrier(32), []
+
+    def release(deadline: float) -> None:
+        answered.append(all_sent.wait(60))
+
+    monkeypatch.setattr(_exits, "PATIENCE_S", LONGEST_WAIT_S)
+    monkeypatch.setattr(_exits, "releases", dict.fromkeys(range(all_sent.parties), release))
+    _exits._release_all()
+    assert len(answered) == all_sent.parties
 
 
 # The main thread is inside a write that never ends when another thread takes the signal.

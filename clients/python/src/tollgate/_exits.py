@@ -12,6 +12,7 @@ from .errors import TollgateError
 
 # After this a release is left to the lease's expiry, so that an outage does not hold up the process's end.
 PATIENCE_S = 5
+MOST_AT_ONCE = 128
 TERMINATED_STATUS = 128 + signal.SIGTERM
 
 # Each is given a deadline.
@@ -83,7 +84,20 @@ def _die() -> None:
 
 
 def _release_all() -> None:
+    """Side by side, since each takes a round trip and a commit."""
     deadline = _clock.now() + PATIENCE_S
+    helpers = []
+    with suppress(RuntimeError):  # Some versions of Python start no thread once the program has ended.
+        for _ in range(min(MOST_AT_ONCE, len(releases)) - 1):
+            helper = threading.Thread(target=_release_some, args=(deadline,), name="tollgate exit", daemon=True)
+            helper.start()
+            helpers.append(helper)
+    _release_some(deadline)
+    for helper in helpers:
+        helper.join(max(0.0, deadline - _clock.now()))
+
+
+def _release_some(deadline: float) -> None:
     while releases and _clock.now() < deadline:
         with suppress(TollgateError, KeyError):
             releases.popitem()[1](deadline)

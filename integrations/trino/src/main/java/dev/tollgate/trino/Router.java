@@ -323,11 +323,14 @@ final class Router {
                 throw new RoutingRefusal("The gateway has stopped waiting.");
             }
             var unused = post.hungUp.thenRun(() -> leases.cancel(id));
-            return leases.reserve(query.withId(id).withMaxWaitS(waitS)).whenComplete((lease, fault) -> {
-                if (fault != null && Faults.cause(fault) instanceof TollgateException failed && failed.status() == 0) {
-                    leases.cancel(id); // It may have been admitted all the same.
-                }
-            });
+            return leases.reserve(query.withId(id).withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)))
+                    .whenComplete((lease, fault) -> {
+                        if (fault != null
+                                && Faults.cause(fault) instanceof TollgateException failed
+                                && failed.status() == 0) {
+                            leases.cancel(id); // It may have been admitted all the same.
+                        }
+                    });
         });
     }
 

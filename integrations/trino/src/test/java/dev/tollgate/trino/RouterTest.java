@@ -108,6 +108,12 @@ class RouterTest {
     }
 
     @Test
+    void aRouterThatDoesNotWaitDoesNotAskForTheTenantsDefaultWait() {
+        bench.route(request("Query", "SELECT 1"));
+        assertThat(bench.leases.asked.get(0).maxWaitS()).isEqualTo(0.001);
+    }
+
+    @Test
     void aPostWithNoUserIsNotChargedAndCannotRun() {
         ObjectNode post = request("Query", "", "hive.sales.orders");
         post.withObject("/trinoRequestUser").putNull("user");

@@ -93,14 +93,14 @@ final class ImportCommand implements Callable<Integer> {
                 out,
                 Stream.of(catalog, topology, teams).filter(Objects::nonNull).toList());
         Spelling spelling = new Spelling(encoding, decimal, dateOrder, zone, quotes);
+        Messages messages = new Messages();
         QueryMaker maker = new QueryMaker(
-                CatalogFile.read(catalog, spelling),
+                CatalogFile.read(catalog, spelling, messages::note),
                 teams == null ? TeamsFile.NONE : TeamsFile.read(teams, spelling),
                 resultSite,
                 !split,
                 maxWaitS);
         Estate estate = topology == null ? null : Estate.of(Documents.read(topology, Topology.class));
-        Messages messages = new Messages();
         try (TraceImport all =
                 new TraceImport(maker, estate, messages, OutputFiles.scratchFor(out), OutputFiles.sortBytes())) {
             for (Path log : logs) {

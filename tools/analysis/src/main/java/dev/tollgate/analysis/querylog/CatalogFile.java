@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public final class CatalogFile {
     }
 
     public static Catalog read(Path file, Spelling spelling) throws IOException {
+        return read(file, spelling, note -> {});
+    }
+
+    /** {@code notes} hears of a sheet's columns that are not read. */
+    public static Catalog read(Path file, Spelling spelling, Consumer<String> notes) throws IOException {
         if (!TextFiles.isSheet(file)) {
             return Documents.read(file, Catalog.class);
         }
@@ -51,6 +57,9 @@ public final class CatalogFile {
                 List.of(List.of(NAME), List.of(SITES), List.of(GB)),
                 List.of(SHARD, ALLOWED, DAYS, GB_PER_DAY, DAY_COLUMN, COPIES));
         checkResidencyIsRead(file, sheet);
+        if (!sheet.unused().isEmpty()) {
+            notes.accept("Columns of " + file + " that are not read: " + String.join(", ", sheet.unused()));
+        }
         CatalogFile all = new CatalogFile(sheet, spelling);
         sheet.forEachRow(row -> {
             all.numbers.learn(sheet.optional(row, GB));
@@ -92,7 +101,7 @@ public final class CatalogFile {
     /** A sheet may have columns for people, but a misspelt one must not lift a restriction. */
     private static void checkResidencyIsRead(Path file, Sheet sheet) {
         for (String title : sheet.has(ALLOWED) ? List.<String>of() : sheet.unused()) {
-            if (title.matches("(?is).*(al+ow|residen).*")) {
+            if (title.matches("(?is).*(al+ow|residen|permit).*")) {
                 throw new InvalidInputException(
                         "",
                         file + " has the column '" + title

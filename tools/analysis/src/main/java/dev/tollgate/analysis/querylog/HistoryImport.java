@@ -28,9 +28,6 @@ public final class HistoryImport implements Closeable {
     /** One admission of a query, and how long it ran. */
     private record Stage(Event.Admit admit, double runsS) {}
 
-    /** A max_wait_s of 0 would stand for the tenant's default. */
-    private static final double NO_WAIT_S = 0.001;
-
     private record Running(List<Stage> earlier, Event.Admit admit) {
         List<Stage> endedAfter(double runsS) {
             earlier.add(new Stage(admit, runsS));
@@ -68,7 +65,8 @@ public final class HistoryImport implements Closeable {
                 && reject.query().replaces() == null
                 && !reject.decision().reason().equals(Reasons.CANCELLED)) {
             // A refusal that time might have cured came at the end of the query's wait.
-            Query refused = reject.decision().retryable() ? reject.query().withMaxWaitS(NO_WAIT_S) : reject.query();
+            Query refused =
+                    reject.decision().retryable() ? reject.query().withMaxWaitS(Query.NO_WAIT_S) : reject.query();
             add(refused, reject.time(), refused.durationS());
         }
     }

@@ -55,6 +55,8 @@ public final class TraceImport implements Closeable {
     private final Set<String> defaultedTables = new TreeSet<>();
     private final Set<String> teamlessUsers = new TreeSet<>();
     private long rows;
+    private long resultsLeftOut;
+    private long queriesWithoutUser;
 
     /**
      * Starts an import.
@@ -106,6 +108,14 @@ public final class TraceImport implements Closeable {
         byId.close();
         noteNames("Tables that only the entry * covers, and that get its sites and residency", defaultedTables);
         noteNames("Users who are in no team", teamlessUsers);
+        if (resultsLeftOut > 0) {
+            note("Queries whose result is left out, since neither they nor --result-site name a site: %,d"
+                    .formatted(resultsLeftOut));
+        }
+        if (queriesWithoutUser > 0 && !maker.teams().isEmpty()) {
+            note("Queries that get no team, since they have no user: %,d. A column named tenant is kept as it is."
+                    .formatted(queriesWithoutUser));
+        }
         return new Size(queries, queries == 0 ? 0 : SortedRows.seconds(latest - earliest));
     }
 
@@ -145,6 +155,8 @@ public final class TraceImport implements Closeable {
                 estate.checkSites(query);
             }
             noteDefaults(logged);
+            resultsLeftOut += query.resultSite() == null && logged.outputGb() > 0 ? 1 : 0;
+            queriesWithoutUser += logged.user() == null ? 1 : 0;
             long atNanos = Duration.between(Instant.EPOCH, logged.submitted()).toNanos();
             byId.add(new Row(query.id(), atNanos, files.size() - 1, line, query.durationS(), Json.bytes(query)));
         } catch (InvalidInputException fault) {

@@ -8,6 +8,7 @@ import dev.tollgate.model.Copy;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
@@ -39,9 +40,6 @@ public record ReportScenario(
         @Nullable Catalog firstCatalog,
         @Nullable Double maxWaitS,
         double leastWaitS) {
-    /** A max_wait_s of 0 would stand for the tenant's default. */
-    private static final double NO_WAIT_S = 0.001;
-
     private static final String GUARANTEED = "guaranteed_cores";
     private static final List<String> SHARED_BY_OTHERS =
             List.of("max_cores", "max_gbps", "max_daily_usd", "max_monthly_usd", GUARANTEED);
@@ -143,7 +141,7 @@ public record ReportScenario(
     private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
         double ownS = rules.maxWaitS(line.query());
         double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
-        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS)));
+        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)));
     }
 
     private ReportScenario withLimits(String tenant, String field, Consumer<ObjectNode> edit) {
