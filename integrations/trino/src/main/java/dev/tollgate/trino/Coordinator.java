@@ -21,6 +21,10 @@ interface Coordinator {
             String sql,
             @Nullable String maxRunTime) {
         boolean ended() {
+            return isEnded(state);
+        }
+
+        static boolean isEnded(String state) {
             return state.equals("FINISHED") || state.equals("FAILED");
         }
     }
@@ -36,6 +40,9 @@ interface Coordinator {
 
     /** Fails if it does not get the whole list. Trino keeps ended queries for a while, and they can be many. */
     CompletableFuture<List<Listed>> queries(boolean endedToo);
+
+    /** Whether it has ended, or is forgotten. Fails if the router may not view it. */
+    CompletableFuture<Boolean> hasEnded(String queryId);
 
     /** It may fail, so the caller repeats it while the query is listed. */
     void kill(String queryId, String why);

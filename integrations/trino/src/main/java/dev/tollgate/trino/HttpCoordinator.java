@@ -8,7 +8,9 @@ import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,11 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasEnded(String queryId) {
+        return standard(probes.hasEnded(queryId));
+    }
+
+    @Override
     public void kill(String queryId, String why) {
         http.kill(queryId, why).onComplete(reply -> {
             if (reply.failed() || !KILLED.contains(reply.result().status())) {
@@ -117,8 +124,21 @@ final class HttpCoordinator implements Coordinator {
             if (infos.stream().anyMatch(info -> INNER_STATES.contains(info.state()))) {
                 filtersByAllStates = true;
             }
-            return filtersByAllStates ? Future.succeededFuture(infos) : list("");
+            return filtersByAllStates ? Future.succeededFuture(infos) : stateByState();
         });
+    }
+
+    /** A query only moves on to later states, so asking for each in their order misses none. */
+    private Future<List<Info>> stateByState() {
+        Map<String, Info> byId = new LinkedHashMap<>();
+        Future<?> asked = Future.succeededFuture();
+        for (String state : NOT_ENDED) {
+            asked = asked.compose(done -> list("?state=" + state)).map(infos -> {
+                infos.forEach(info -> byId.put(info.queryId(), info));
+                return infos;
+            });
+        }
+        return asked.map(done -> List.copyOf(byId.values()));
     }
 
     private Future<List<Info>> list(String filter) {

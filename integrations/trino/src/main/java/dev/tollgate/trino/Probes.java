@@ -46,6 +46,14 @@ final class Probes {
                                 : mayKill(failed, json(seen.ok()), user)));
     }
 
+    Future<Boolean> hasEnded(String queryId) {
+        return Future.succeededFuture(queryId)
+                .compose(this::info)
+                .map(reply -> reply.status() == 410
+                        || Coordinator.Listed.isEnded(
+                                json(reply.ok()).path("state").asText()));
+    }
+
     Future<String> transactionStartedBy(String queryId) {
         return Future.succeededFuture(queryId)
                 .compose(this::info)

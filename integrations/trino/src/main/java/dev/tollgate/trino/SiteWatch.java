@@ -1,5 +1,7 @@
 package dev.tollgate.trino;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Decision;
 import dev.tollgate.trino.Coordinator.Listed;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,9 @@ final class SiteWatch {
 
     /** The long list, with ended queries, is read at most this often. */
     private static final Duration LONG_LIST_PERIOD = Duration.ofSeconds(5);
+
+    /** After a failure it is left alone this long. It may only be too large, and each try holds up the short one. */
+    private static final Duration LONG_LIST_REST = Duration.ofMinutes(1);
 
     /** A query's event, which has the figures of what it used, gets until the next sweep to arrive. */
     private static final Duration EVENT_WAIT = PERIOD.multipliedBy(3).dividedBy(4);
@@ -63,6 +69,7 @@ final class SiteWatch {
     private boolean everListed;
     private @Nullable Boolean reachable;
     private long longListNanos;
+    private boolean longListFailed;
 
     SiteWatch(
             RouterConfig.Cluster cluster,
@@ -116,6 +123,9 @@ final class SiteWatch {
      * waiting to start. The future gives that post's ID once it has had its grace, or null if it starts after all.
      */
     synchronized @Nullable CompletableFuture<@Nullable String> inherit(String digest) {
+        if (longListFailed) {
+            return null;
+        }
         for (Run run : runs.values()) {
             if (run.queryId == null && run.heir == null && run.doom == null && digest.equals(run.digest)) {
                 run.heir = new CompletableFuture<>();
@@ -163,13 +173,17 @@ final class SiteWatch {
         listing = true;
         endedWhileListing.clear();
         long askedNanos = nanos.getAsLong();
-        boolean endedToo = !everListed || needsLongList(askedNanos);
+        boolean endedToo = longListFailed
+                ? isPast(longListNanos, LONG_LIST_REST, askedNanos)
+                : !everListed || needsLongList(askedNanos);
         if (endedToo) {
             longListNanos = askedNanos;
         }
         var unused = coordinator.queries(endedToo).whenComplete((queries, fault) -> {
             if (fault == null) {
                 reconcile(queries, endedToo, askedNanos);
+            } else if (endedToo && !(Faults.cause(fault) instanceof Coordinator.NotRunning)) {
+                doWithoutLongList();
             } else {
                 unreachable(Faults.cause(fault), askedNanos);
             }
@@ -213,6 +227,14 @@ final class SiteWatch {
                                 || (due && run.queryId == null && isPast(run.sinceNanos, LONG_LIST_PERIOD, nowNanos)));
     }
 
+    /** The short list then decides whether the cluster is reachable. It cannot show that a post never started. */
+    private synchronized void doWithoutLongList() {
+        listing = false;
+        longListFailed = true;
+        runs.values().forEach(run -> tellHeir(run, null));
+        list();
+    }
+
     /** Its queries may still be running, so their leases are kept. One that was never seen is kept while it may have started. */
     private synchronized void unreachable(Throwable fault, long askedNanos) {
         listing = false;
@@ -220,6 +242,7 @@ final class SiteWatch {
             LOG.warn("Sending nothing to {}, whose queries cannot be listed: {}", site, fault.getMessage());
         }
         reachable = false;
+        longListFailed = false;
         workers.unreachable(askedNanos);
         for (Run run : List.copyOf(runs.values())) {
             run.leaveGate();
@@ -259,7 +282,8 @@ final class SiteWatch {
         if (endedToo) {
             unmarked.blame(queries, runs.values());
         }
-        everListed = true;
+        everListed |= endedToo;
+        longListFailed &= !endedToo;
         for (Run run : List.copyOf(runs.values())) {
             if (!running.contains(run.id)) {
                 missing(run, endedToo, askedNanos);
@@ -372,6 +396,8 @@ final class SiteWatch {
         } else if (!run.over) {
             run.over = true;
             run.overNanos = askedNanos;
+        } else if (longListFailed && isPast(run.overNanos, EVENT_WAIT, askedNanos)) {
+            releaseIf(run, askedNanos, () -> coordinator.hasEnded(requireNonNull(run.queryId)), () -> complete(run.id));
         } else if (endedToo && isPast(run.overNanos, EVENT_WAIT, askedNanos)) {
             if (run.endListed) {
                 complete(run.id);
@@ -408,17 +434,20 @@ final class SiteWatch {
 
     /** Absence from a list shows that a query is not running only if the cluster shows its user's queries. */
     private void unlessHidden(Run run, long askedNanos, Runnable release) {
+        releaseIf(run, askedNanos, () -> sight.shows(run.user, askedNanos), release);
+    }
+
+    private void releaseIf(Run run, long askedNanos, Supplier<CompletableFuture<Boolean>> test, Runnable release) {
         if (run.testing || askedNanos - run.testDueNanos < 0) {
             return;
         }
         run.testing = true;
-        var unused = sight.shows(run.user, askedNanos)
-                .whenComplete((shown, fault) -> tested(run, fault == null && shown, release));
+        var unused = test.get().whenComplete((passed, fault) -> tested(run, fault == null && passed, release));
     }
 
-    private synchronized void tested(Run run, boolean shown, Runnable release) {
+    private synchronized void tested(Run run, boolean passed, Runnable release) {
         run.testing = false;
-        if (shown && run.equals(runs.get(run.id))) {
+        if (passed && run.equals(runs.get(run.id))) {
             release.run();
         } else {
             run.testDueNanos = nanos.getAsLong() + LONG_LIST_PERIOD.toNanos();

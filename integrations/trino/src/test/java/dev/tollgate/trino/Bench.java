@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A router with fakes on both sides, and a clock that the test moves. */
@@ -61,6 +62,7 @@ final class Bench {
         CompletableFuture<Boolean> worker = CompletableFuture.completedFuture(true);
         String maxRunTime = "1.00s";
         String sessionsMaxRunTime;
+        boolean historyIsTooLong;
         final List<String> killed = new ArrayList<>();
 
         /** Answers wait for it. */
@@ -94,11 +96,20 @@ final class Bench {
 
         @Override
         public CompletableFuture<List<Listed>> queries(boolean endedToo) {
+            if (endedToo && historyIsTooLong) {
+                return CompletableFuture.failedFuture(new TimeoutException());
+            }
             List<Listed> now = queries.values().stream()
                     .filter(query -> endedToo || !(query.ended() || inUnknownState.contains(query.queryId())))
                     .filter(query -> !hiddenUsers.contains(query.user()))
                     .toList();
             return answer.thenApply(go -> now);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasEnded(String queryId) {
+            return answer.thenApply(
+                    go -> !queries.containsKey(queryId) || queries.get(queryId).ended());
         }
 
         @Override

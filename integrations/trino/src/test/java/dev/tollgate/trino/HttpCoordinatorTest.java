@@ -49,6 +49,12 @@ class HttpCoordinatorTest {
     }
 
     @Test
+    void anIdleClustersShortListNeedsNoHistory() throws IOException {
+        Coordinator coordinator = serving(request -> request.params().contains("state") ? "[]" : "cut short");
+        assertThat(coordinator.queries(false).join()).isEmpty();
+    }
+
+    @Test
     void theRulesAreAskedForAsTheRoutersOwnUser() throws IOException {
         assertThat(failingWith("the answer").rulesInForce().join()).isEqualTo("the answer");
         assertThat(posted).containsExactly("t tollgate_rules=? SELECT 1");
