@@ -13,4 +13,6 @@ If over a tenth are wrong, and the trace fits in memory, all of it is replayed. 
 
 **Test.** `AdvisorTest.aNightlyJobHasItsTrueWeightAtAnyTimeOfDay` and `aCopyStaysIfTheSlicesMissItsReads`.
 
+**A wrong first try.** The first case then kept its copy, but predicted 12% refused: the sample had one night, and the check on unseen traffic chose copies without it. Advice that changes nothing now predicts today's figures (`adviceThatChangesNothingPredictsNoChange`).
+
 **Cost.** A week that is replayed whole takes about seven times the replaying. With a sample, some idle copies stay.

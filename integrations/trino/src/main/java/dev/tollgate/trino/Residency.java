@@ -8,6 +8,7 @@ import dev.tollgate.trino.plugin.RulesText;
 import dev.tollgate.trino.plugin.Sites;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A catalog's {@code allowed_sites}, as the rules that each cluster must enforce. The router uses them only to choose a
@@ -18,7 +19,12 @@ import java.util.Map;
  * @param restrictedAt the sites that some table with {@code allowed_sites} allows
  */
 record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, Sites everythingAt, Sites restrictedAt) {
-    /** Throws an {@link InvalidInputException} if it is not known which catalogs reach a restricted table. */
+    /** Without SQL's quotes, a wildcard, a shard or a list, and with no space at either end. */
+    private static final String PART = "(?!\\h)[^.*\"'`\\[\\]%?#,;]+(?<!\\h)";
+
+    private static final Pattern TRINOS_FORM = Pattern.compile("(" + PART + "\\.){0,2}\\*|(" + PART + "\\.){2}" + PART);
+
+    /** Throws an {@link InvalidInputException} if it is not known which of Trino's tables a restricted entry covers. */
     static Residency of(Catalog catalog, ResidencyConfig config) {
         Map<String, Rule> entries = new HashMap<>();
         Sites everythingAt = Sites.ALL;
@@ -31,6 +37,7 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
         Rules rules = new Rules(config.metastores(), entries, config.exemptions());
         for (Catalog.Table shard : catalog.tables()) {
             if (shard.allowedSites() != null) {
+                requireTrinosForm(shard.name());
                 requireMetastore(shard.name(), rules, config);
                 restrictedAt = restrictedAt.union(Sites.of(shard.allowedSites()));
             }
@@ -56,6 +63,16 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
     private static Rule ofShards(Rule one, Rule other) {
         return new Rule(
                 one.readAt().intersection(other.readAt()), one.keptWithin().union(other.keptWithin()));
+    }
+
+    /** Any other name would match no table, and so restrict nothing. */
+    private static void requireTrinosForm(String name) {
+        if (!TRINOS_FORM.matcher(name).matches()) {
+            throw new InvalidInputException(
+                    "catalog",
+                    "gives allowed_sites to '" + name + "', which is not how Trino names a table."
+                            + " Write catalog.schema.table, catalog.schema.* or catalog.*, with no quotes.");
+        }
     }
 
     private static void requireMetastore(String name, Rules rules, ResidencyConfig config) {

@@ -2,6 +2,7 @@ package dev.tollgate.trino;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tollgate.model.Catalog;
 import java.util.ArrayList;
@@ -50,6 +51,34 @@ class ResidencyTest {
     void aFaultyResidencySectionNamesItsFault(String yaml, String named) {
         assertThatThrownBy(() -> Bench.parse("---\n" + yaml, ResidencyConfig.class))
                 .hasMessageContaining(named);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hive.hr                 | false
+            hive                    | false
+            hive.sales."cards-2026" | false
+            hive.`hr`.*             | false
+            hive.hr.pay.*           | false
+            hive.hr.pay.salary      | false
+            hive..pay               | false
+            hive. hr.pay            | false
+            hive.hr.pay_%           | false
+            hive.web.clicks#eu      | false
+            hive.sales.cards-2026   | true
+            hive.sales.odd name     | true
+            hive.hr.*               | true
+            *                       | true
+            """)
+    void aRestrictedEntryThatCouldMatchNoTableIsRefused(String name, boolean sound) {
+        Catalog catalog = new Catalog(List.of(new Catalog.Table(name, SITES, 1, List.of("iad"))));
+        Throwable refusal =
+                catchThrowable(() -> Residency.of(catalog, Bench.parse("metastores: [[hive]]", ResidencyConfig.class)));
+        if (sound) {
+            assertThat(refusal).isNull();
+        } else {
+            assertThat(refusal).hasMessageContainingAll(name, "catalog.schema.table");
+        }
     }
 
     private static Catalog randomCatalog(Random random) {

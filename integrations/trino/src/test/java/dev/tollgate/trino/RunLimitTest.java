@@ -49,6 +49,18 @@ class RunLimitTest {
     }
 
     @Test
+    void aRestartDuringAnOutageSparesAQueryThatIsNearlyAsOldAsTrinoAllows() {
+        bench.fra.maxRunTime = "540s";
+        bench.restart("lease_s: 600");
+        bench.fra.list("old", "ann", bench.admit(), "RUNNING", 525, "");
+        bench.pass(1);
+        bench.leases.fault = new IllegalStateException("Tollgate is away.");
+        bench.restart("lease_s: 600");
+        bench.pass(10);
+        assertThat(bench.fra.killed).isEmpty();
+    }
+
+    @Test
     void aQueryThatGotALongerLimitInsideTrinoIsKilled() {
         bench.fra.sessionsMaxRunTime = "1h";
         bench.fra.run("short", bench.admit());

@@ -53,6 +53,14 @@ record AdviceFindings(
             notes.add("No copy was found that fits the disk and gains more than it costs.");
             return advice(List.of(), unsized, today, today, today, notes);
         }
+        List<Copy> kept = Stream.concat(unsized.stream(), spared.stream()).toList();
+        // The check on unseen traffic would judge copies that are there anyway by how the estate does without them.
+        if (Stream.concat(chosen.stream().map(Chosen::copy), kept.stream())
+                .collect(Collectors.toSet())
+                .equals(Set.copyOf(catalog.copies()))) {
+            notes.add("The catalog's copies are the best that were found.");
+            return advice(chosen, kept, today, today, today, notes);
+        }
         if (isWorse(fitted, today)) {
             if (fits(catalog, diskGb)) {
                 notes.add("No copies were found that do better than the catalog's, so those stay as they are.");
@@ -67,8 +75,7 @@ record AdviceFindings(
             notes.add(
                     "The predicted refusals rest on only " + refusals + " queries. A longer trace would firm them up.");
         }
-        return advice(
-                chosen, Stream.concat(unsized.stream(), spared.stream()).toList(), today, fitted, predicted, notes);
+        return advice(chosen, kept, today, fitted, predicted, notes);
     }
 
     boolean isWorse(CopiesTrial trial, CopiesTrial today) {

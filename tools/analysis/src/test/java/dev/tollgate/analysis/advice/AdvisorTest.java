@@ -231,6 +231,15 @@ class AdvisorTest {
     }
 
     @Test
+    void adviceThatChangesNothingPredictsNoChange() {
+        Catalog catalog = TABLES.withCopies(List.of(new Copy("hot", "c", 7, List.of("a", "b", "c"))));
+        List<TraceLine> trace = reads(index -> index < 29 ? "hot" : "other");
+        Advice advice = advise(TRIANGLE, catalog, trace, 700);
+        assertThat(advice.copies()).map(Advice.Entry::copy).isEqualTo(catalog.copies());
+        assertThat(advice.predicted()).isEqualTo(advice.today());
+    }
+
+    @Test
     void aNightlyJobHasItsTrueWeightAtAnyTimeOfDay() {
         for (int slice = 0; slice < 144; slice++) {
             Excerpt excerpt = weekWithAJobAt(600 * slice, 300).orWholeIfUnlike();
