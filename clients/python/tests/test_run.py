@@ -226,6 +226,19 @@ def test_a_kill_of_the_whole_group_leaves_the_watchdog(run: Run) -> None:
     until(lambda: not lives(daemon))
 
 
+def test_a_kill_during_the_grace_leaves_the_watchdog(run: Run) -> None:
+    process = run.start("sh", "-c", "trap 'sleep 1; touch asked' TERM; " + DAEMON + "while :; do sleep 0.1; done")
+    daemon = run.daemon()
+    process.terminate()
+    until(lambda: (run.folder / "asked").exists() or not lives(daemon))
+    process.kill()
+    until(lambda: not lives(daemon))
+
+
+def test_a_command_that_leaves_nothing_running_is_not_said_to(run: Run) -> None:
+    assert b"left running" not in run.output("true", stderr=subprocess.STDOUT)
+
+
 def test_a_frozen_run_loses_its_command_and_says_so(run: Run) -> None:
     run.query["lease_s"] = 30
     process = run.start("sh", "-c", "trap 'exit 0' TERM; " + DAEMON + "sleep 1000 & wait")

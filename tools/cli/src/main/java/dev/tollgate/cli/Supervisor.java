@@ -54,6 +54,10 @@ final class Supervisor {
         try (JobFolder folder = JobFolder.create();
                 Watchdog watchdog = Watchdog.start(mark, folder, orphans != null);
                 GroupSignals signals = new GroupSignals()) {
+            // Only now, so that the watchdog is not taken for one of the command's processes.
+            if (orphans != null) {
+                family.includeOrphansOf(ProcessHandle.current());
+            }
             folder.tellDown(toldDown);
             passOnDown(folder);
             if (!mayGoOn(watchdog)) {
@@ -81,7 +85,6 @@ final class Supervisor {
     private void adoptOrphans() throws IOException {
         try {
             orphans = new Orphans();
-            family.includeOrphansOf(ProcessHandle.current());
         } catch (LinkageError | LastErrorException fault) {
             String cure = " Put -Djna.tmpdir=FOLDER, where programs may run, in TOLLGATE_JAVA_OPTIONS. ("
                     + fault.getMessage() + ")";
