@@ -156,6 +156,8 @@ public record Deployment(
     private Peer peer(Member from, Seat seat) {
         Member to = seat.member();
         String overLink = hosts.overLink(from.site(), to.site(), seat.host());
+        // A link may be added later, with no new files.
+        boolean probed = !from.site().equals(to.site()) && hosts.provesLink(from.site(), to.site(), seat.host());
         return new Peer(
                 to.name(),
                 to.role(),
@@ -163,7 +165,7 @@ public record Deployment(
                 to.replicaOf(),
                 seat.meshAt(seat.host()),
                 from.sharesLogWith(to) ? seat.thirdAt(seat.host()) : null,
-                from.site().equals(to.site()) ? null : seat.meshAt(overLink),
+                probed ? seat.meshAt(overLink) : null,
                 from.carriesData() ? seat.thirdAt(overLink) : null);
     }
 }

@@ -51,6 +51,13 @@ public record Hosts(
         return overLink.getOrDefault(Resource.linkName(from, to), Map.of()).getOrDefault(host, host);
     }
 
+    /** Whether that address is silent while the link is down. A probe that goes around a dead link would vouch for it. */
+    boolean provesLink(String from, String to, String host) {
+        return Boolean.FALSE.equals(reroutes)
+                || Address.isLoopback(host)
+                || overLink.getOrDefault(Resource.linkName(from, to), Map.of()).containsKey(host);
+    }
+
     void check(Estate estate) {
         Set<String> seen = new HashSet<>();
         for (String site : sites.keySet()) {
@@ -70,20 +77,16 @@ public record Hosts(
                 throw new InvalidInputException("sites." + site.name(), "has no hosts. List at least one.");
             }
         }
-        if (!Boolean.FALSE.equals(reroutes)) {
-            for (Link link : estate.topology().links()) {
-                checkProbedDirectly(link.a(), link.b());
-                checkProbedDirectly(link.b(), link.a());
-            }
+        for (Link link : estate.topology().links()) {
+            checkProbedDirectly(link.a(), link.b());
+            checkProbedDirectly(link.b(), link.a());
         }
     }
 
-    /** A probe that goes around a dead link would vouch for it. */
     private void checkProbedDirectly(String from, String to) {
         String link = Resource.linkName(from, to);
         for (String host : at(to)) {
-            if (!Address.isLoopback(host)
-                    && !overLink.getOrDefault(link, Map.of()).containsKey(host)) {
+            if (!provesLink(from, to, host)) {
                 throw new InvalidInputException(
                         "over_link." + link,
                         "has no address for " + host

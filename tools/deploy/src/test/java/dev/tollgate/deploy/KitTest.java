@@ -85,6 +85,18 @@ class KitTest {
     }
 
     @Test
+    void aLinkThatIsAddedLaterIsNotProbedAtAnAddressThatIsRoutedAroundIt() throws Exception {
+        Topology unlinked = new Topology(
+                Stream.of("a", "b", "c").map(name -> new Site(name, "r", 1, 8)).toList(), List.of());
+        Kit.Order order =
+                new Kit.Order(unlinked, new Hosts(sites, overLink, true), Founding.DEFAULT, null, null, null, null);
+
+        for (Seat seat : Kit.write(out, order).toStart()) {
+            assertThat(config(seat).peers()).isNotEmpty().allMatch(peer -> peer.meshOverLink() == null);
+        }
+    }
+
+    @Test
     void everyNodeAcceptsItsFiles() throws Exception {
         List<Seat> seats = write("a", "b", "c").toStart();
         assertThat(seats).hasSize(3 + 2 + 1 + 1);
