@@ -12,6 +12,8 @@ remember the versions, and a jump would undo those. If every node's memory is lo
 
 A jump within the cell's own million lost: it would allow only so many restores, and so many changes between two.
 
-**Test.** `LostCellTest.noVersionOfTheTopologyIsUsedAgainAfterARestore`.
+The first fix left the jump at a fence in the first range, so after a restore a fence reused numbers. A tester that was a model found that.
+
+**Tests.** `LostCellTest.noVersionOfTheTopologyIsUsedAgainAfterARestore`, `AmendmentTest.versionsJumpAtAFenceAfterARestoreToo`.
 
 **Cost.** Versions have eleven digits after a restore. It needs feature level 4, so a cell that was overridden under 0.4.0 jumps once as it is upgraded.

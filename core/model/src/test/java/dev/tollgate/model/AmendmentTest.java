@@ -185,4 +185,16 @@ class AmendmentTest {
                 .map(tenant -> new TenantLimit(prefix + tenant.name(), 1.0, 1.0, null))
                 .toList();
     }
+
+    @Test
+    void versionsJumpAtAFenceAfterARestoreToo() {
+        ClusterConfig founded = ClusterConfig.found(
+                new Topology(List.of(new Site("a", "eu", 1, 8), new Site("b", "us", 1, 8)), List.of()));
+        ClusterConfig restored = new Amendment(founded, List.of()).renumber(1, 7);
+        List<String> fenced = List.of(founded.cells().get(0).name());
+
+        ClusterConfig next = new Amendment(restored, fenced).edit(founded.topology());
+
+        assertThat(next.version()).isEqualTo(10_001_000_001L);
+    }
 }
