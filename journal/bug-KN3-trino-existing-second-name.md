@@ -8,7 +8,11 @@ Status: open
 
 **Cause.** The rules know tables by name. Trino shows an access control no table's location, and gives it no way to ask a connector.
 
-**What was weighed.** The router could list every table's location with `SHOW CREATE TABLE`, and refuse to serve while two overlap. That shows neither partitions' locations nor the files in an Iceberg manifest, and needs the router's user to own every table.
-Selecting `"$path"` shows them all, but scans every table, and is out of date as soon as another engine writes. Nothing was built. Only the storage can be sure: give each site's cluster no credentials for files that it may not read.
+**What was tried.** An access control may add a row filter. On Trino 476, we gave every open Hive table the filter `"$path" NOT LIKE 'local:///hr/%'`. Without it the second name returned the restricted row, and with it none.
+But a view and `"t$partitions"` failed with "Column '$path' cannot be resolved", and an `INSERT` into an ordinary table with "Index 2 out of bounds". An access control cannot tell a view from a table, or an insert's filter from a read's.
+It would also need the restricted locations, which nobody states.
+
+**What else was weighed.** The router could list every table's location with `SHOW CREATE TABLE`, and refuse to serve while two overlap. That shows neither partitions' locations nor the files in an Iceberg manifest, and needs the router's user to own every table.
+Selecting `"$path"` shows them all, but scans every table, and is out of date as soon as another engine writes. Only the storage can be sure: give each site's cluster no credentials for files that it may not read.
 
 **Test.** `TrinoResidencyTrial.aSecondNameThatAnAdministratorMadeIsNotReadElsewhere`, which is expected to fail.

@@ -8,6 +8,6 @@ An open table has a row filter or a mask that reads a restricted one. The router
 
 **Cause.** The router does not see filters and masks. See [the design](trino-residency.md).
 
-**Right.** It runs at an allowed cluster. No fix was tried.
+**Right.** It runs at an allowed cluster. No fix was built. A filter can depend on the analyst's own credentials, which the router lacks. Learning from a denial would still fail the first try, and using only sites that every table allows would end placement.
 
 **Expected failure.** `testing/bugs/run --scripts KN36`. That script has not yet been seen to show it in its present form.

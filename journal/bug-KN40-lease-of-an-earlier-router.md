@@ -8,6 +8,6 @@ While no router runs, a statement fails to start. The next router has another `a
 
 **Cause.** A router knows its own leases by a tag that is made of those two. It is the rest of [NEW61](bug-NEW61-trino-restart-strands-leases.md).
 
-**Right.** The next router releases it. No fix was tried.
+**Right.** The next router releases it. No fix was built. A looser tag would have the routers of two estates that share an authority or a URL cancel each other's leases. Trino keeps no trace token for a statement that never started, so it cannot say whose the lease is.
 
 **Expected failure.** `NextRouterTest.aRouterWithANewAuthorityReleasesAStatementThatNeverStarted` reproduces it with a fake Trino and a fake Tollgate. It was not run on real processes.
