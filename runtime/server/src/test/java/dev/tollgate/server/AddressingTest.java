@@ -93,11 +93,13 @@ class AddressingTest {
         send(Recipient.replica(null, "eu", "eu", GENERATION + 1), seen(2));
         Recipient asRemembered = Recipient.replica("prod", "eu", "eu", GENERATION + 1);
         new Mesh<>(loops, null, Packet.class, (call, from) -> {
- if (call.envelope() instanceof Envelope.Bounced) { return; }
- from.send(new Packet(Recipient.replica("twin", "eu", "eu", GENERATION + 1), "agent", seen(1)));
- from.send(new Packet(Recipient.replica(null, "eu", "eu", GENERATION + 1), "agent", seen(2)));
- from.send(new Packet(asRemembered, "agent", seen(4)));
-})
+                    if (call.envelope() instanceof Envelope.Bounced) {
+                        return;
+                    }
+                    from.send(new Packet(Recipient.replica("twin", "eu", "eu", GENERATION + 1), "agent", seen(1)));
+                    from.send(new Packet(Recipient.replica(null, "eu", "eu", GENERATION + 1), "agent", seen(2)));
+                    from.send(new Packet(asRemembered, "agent", seen(4)));
+                })
                 .listen(Address.parse(nodes.peer("agent").mesh()));
 
         // A copy of the cluster would send the same, so only what is said at the agent's own address counts.

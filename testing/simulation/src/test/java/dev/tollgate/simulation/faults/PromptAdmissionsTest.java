@@ -72,7 +72,9 @@ class PromptAdmissionsTest {
         regions.loseAndFence(owner);
         regions.setTenants();
 
-        regions.admit((owner == Regions.NA ? regions.pinned(Regions.EU, "eu0", 30) : regions.pinned(Regions.NA, "na0", 30)).withTenant("etl"));
+        regions.admit(
+                (owner == Regions.NA ? regions.pinned(Regions.EU, "eu0", 30) : regions.pinned(Regions.NA, "na0", 30))
+                        .withTenant("etl"));
     }
 
     @Test

@@ -1,14 +1,14 @@
 package dev.tollgate.simulation.invariants;
 
-import dev.tollgate.replay.world.World;
-import dev.tollgate.pricing.Policies;
-import dev.tollgate.simulation.ThreeContinents;
-import dev.tollgate.model.Estate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.Estate;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.ThreeContinents;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
