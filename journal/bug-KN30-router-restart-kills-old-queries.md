@@ -1,6 +1,6 @@
 # KN30. A restart of the Trino router kills a query that is older than `lease_s`
 
-Status: fixed
+Status: open
 
 The router's `lease_s` is below a query's age, which the shipped settings rule out. The router restarts while Tollgate is briefly away, and kills the query, whose lease is still held.
 
@@ -12,3 +12,5 @@ The router's `lease_s` is below a query's age, which the shipped settings rule o
 So it kills none, but in the 3 s before Trino's own limit would.
 
 **Test.** `RunLimitTest`: `aStatementIsAdmittedOnlyIfTrinoWouldEndItWithinItsLease`, which fails without the fix, and `aRestartDuringAnOutageSparesAQueryThatIsNearlyAsOldAsTrinoAllows`.
+
+**Still open.** A router that meets a query older than its own `lease_s` still kills it, as after a restart with a shorter one. `NextRouterTest` is the expected failure.

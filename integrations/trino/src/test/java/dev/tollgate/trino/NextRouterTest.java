@@ -11,6 +11,7 @@ class NextRouterTest {
     private final Bench bench = new Bench();
 
     @Test
+    @KnownBug("KN30")
     void aRestartDuringABriefOutageKillsNoQueryThatIsOlderThanItsLease() {
         bench.restart("lease_s: 600");
         bench.fra.list("old", "ann", bench.admit(), "RUNNING", 700, "");
