@@ -14,3 +14,5 @@ A checkpoint of 0.4.0 lacks that field, so the upgrade's own restart can still p
 **What lost.** The one-line fix at every level parted from the older release in 4 of 637 random logs. Fixing only level 4 would have left the bug to every cluster whose level is held back by a node that is down.
 
 **Test.** `SharesOfALineTest`. For the whole kind, `RandomLogsTest` and the simulation's `ReplicasAgree`. The simulation had missed it because a cell there had one ledger, and either count is safe by itself.
+
+**Run again.** The first case waits for a lease to expire that now rightly rests on the share, so it cannot set up. With that wait changed to take either outcome, it held on real processes: the restarted follower led, and kept the admission and every event.

@@ -65,7 +65,7 @@ class AdviceIT {
                     .expect(0);
             assertThat(TraceReader.readAll(folder.resolve("resized.jsonl")))
                     .extracting(line -> line.query().id())
-                    .containsExactly("small@a");
+                    .containsExactly("small@a", "large@a");
         }
     }
 

@@ -29,7 +29,7 @@ class RequestBodyTest {
 
     @Test
     void wideQueriesLeaveRoomForAnOrdinaryOneOfTheSameCaller() {
-        arrived("no token", 7100);
+        arrived("no token", 7900);
 
         assertThatThrownBy(() -> arrived("no token", 5000)).isInstanceOf(HttpRefusal.class);
         assertThat(arrived("no token", 200).take()).hasSize(200);
