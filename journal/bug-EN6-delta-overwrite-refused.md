@@ -8,6 +8,6 @@ A tester that was a model found it on real processes.
 
 **Fix.** Of a command that writes a query's rows, only the target counts.
 
-`SHALLOW CLONE` of a Parquet table at another site is still refused. Delta lists that table with a job at the driver's site, which would take a folder that it cannot see for an empty one.
+`SHALLOW CLONE` is [NEW2262](bug-NEW2262-shallow-clone-refused.md).
 
 **Test.** `DeltaTest.aDynamicOverwriteIsCheckedForItsTargetAndNotForWhatItReads`.

@@ -8,6 +8,6 @@ A reviewer that was a model found it by reading. It is the rest of [NEW440](bug-
 
 **Fix.** `DESCRIBE EXTENDED` of a column with such values is refused outside the folder's sites. A Delta log is not read as plain files if a folder under its table is stricter than the log's own. Delta itself was already kept from opening such a log elsewhere.
 
-The log's file is still a copy in an open folder. A relay serves it under that folder's rules, and nothing ties it to a partition outside the table's folder. Delete such a log, or restrict its folder.
+The relay's part is [NEW2260](bug-NEW2260-relay-serves-a-delta-log.md). Nothing ties a log to a partition outside its table's folder: like any copy of rows, it has the rules of the place where it lies.
 
 **Tests.** `DestinationsTest.aRangeThatIsInTheCatalogAlreadyIsShownOnlyAtItsSites` and `DeltaResidencyTest.theLogOfATableWithARestrictedPartitionIsNotReadAsPlainFiles`.

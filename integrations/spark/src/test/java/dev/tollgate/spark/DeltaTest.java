@@ -1,10 +1,12 @@
 package dev.tollgate.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.spark.write.Destinations;
+import dev.tollgate.testing.KnownBug;
 import io.delta.sql.DeltaSparkSessionExtension;
 import io.delta.tables.DeltaTable;
 import java.nio.file.Path;
@@ -108,5 +110,20 @@ class DeltaTest {
 
     private static boolean scans(SparkSession session, String sql) {
         return session.sql(sql).queryExecution().optimizedPlan().exists(LogicalRelation.class::isInstance);
+    }
+
+    @Test
+    @KnownBug("NEW2262")
+    void aParquetTableWithAnotherCopyCanBeCloned() throws Exception {
+        var state = plain.sessionState();
+        var command = state.sqlParser()
+                .parsePlan("CREATE TABLE delta.`" + lake + "/own/clone` SHALLOW CLONE parquet.`" + lake
+                        + "/copied/files`");
+        SparkPlan clone =
+                state.executePlan(command, CommandExecutionMode.SKIP()).executedPlan();
+        Destinations destinations =
+                new Destinations(plain, Settings.of(LocalSpark.settings(lake)).folders());
+
+        assertThatCode(() -> destinations.check(clone)).doesNotThrowAnyException();
     }
 }

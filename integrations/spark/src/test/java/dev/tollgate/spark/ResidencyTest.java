@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,9 +68,12 @@ class ResidencyTest {
     }
 
     @Test
-    @KnownBug("NEW2056")
     void aHardLinkInAnOpenFolderFreesNoRows() throws IOException {
         Path link = Files.createLink(lake.resolve("own/pay.csv"), file);
+        assertThatThrownBy(() -> spark.sparkContext().addFile(link.toString())).hasMessageContaining(REFUSAL);
+        assertThatThrownBy(
+                        () -> spark.sparkContext().textFile(link.toString(), 1).count())
+                .hasMessageContaining(REFUSAL);
         assertThatThrownBy(() -> spark.read().text(link.toString()).collectAsList())
                 .hasMessageContaining(REFUSAL);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.jna.Platform;
+import dev.tollgate.files.HardLinks;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
@@ -18,13 +19,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Which file a read names, and whether it may have it. Every method may wait for the disk. */
@@ -109,19 +111,32 @@ final class ExposedFolders {
 
     /** Folders may lie in one another, or be one under two names, by way of links and mounts too. */
     private void requireAllowedByAllThatHold(Path real, ReadRoute route) {
-        Set<Object> holders = new HashSet<>();
-        for (Path holder = real; holder != null; holder = holder.getParent()) {
-            identity(holder).ifPresent(holders::add);
-        }
+        Set<Object> holders = holders(real);
+        // A log has the least and greatest values of each file under its table.
+        List<Object> tables = upwardsFrom(real)
+                .filter(holder -> holder.endsWith("_delta_log"))
+                .flatMap(log -> identity(log.resolve("..")).stream())
+                .toList();
         roots.forEach((folder, root) -> refusal(folder, route).ifPresent(refusal -> {
             if (identity(root).filter(holders::contains).isPresent()) {
                 throw new ReadRefusal(403, refusal);
+            }
+            if (tables.stream().anyMatch(table -> holders(nearestReal(root)).contains(table))) {
+                throw new ReadRefusal(403, "This Delta log may hold values of " + folder.name() + ". " + refusal);
             }
             if (hardLinks.computeIfAbsent(root, HardLinks::new).mayLeadTo(real)) {
                 throw new ReadRefusal(
                         403, "The file has a hard link, which may lie in " + folder.name() + ". " + refusal);
             }
         }));
+    }
+
+    private static Set<Object> holders(Path real) {
+        return upwardsFrom(real).flatMap(holder -> identity(holder).stream()).collect(Collectors.toSet());
+    }
+
+    private static Stream<Path> upwardsFrom(Path path) {
+        return Stream.iterate(path, Objects::nonNull, Path::getParent);
     }
 
     /** A query states its own residency, so the folder's must be checked where the data lies. */

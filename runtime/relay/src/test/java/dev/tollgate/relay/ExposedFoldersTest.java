@@ -33,7 +33,14 @@ class ExposedFoldersTest {
     static void start(@TempDir Path root) throws Exception {
         Path data = root.resolve("data");
         for (String file : List.of(
-                "data/small", "data/hr/pay", "data/eu/rows", "data/%C3%A9.txt", "outside/secret", "%C3%BC/small")) {
+                "data/small",
+                "data/_delta_log/0.json",
+                "data/open/_delta_log/0.json",
+                "data/hr/pay",
+                "data/eu/rows",
+                "data/%C3%A9.txt",
+                "outside/secret",
+                "%C3%BC/small")) {
             Path path = Path.of(URI.create(root.toUri() + file));
             Files.createDirectories(path.getParent());
             Files.writeString(path, "the data");
@@ -73,6 +80,10 @@ class ExposedFoldersTest {
         "far, eu/rows, 403, 'must stay within [a, c]'",
         "far, d/eu/rows, 403, 'must stay within [a, c]'",
         "near, d/eu/rows, 200, the data",
+        "far, d/_delta_log/0.json, 403, 'may hold values'",
+        "near, d/_delta_log/0.json, 403, hr is not open to the tenant",
+        "crm:own, d/_delta_log/0.json, 200, the data",
+        "far, d/open/_delta_log/0.json, 200, the data",
         "far, d/small, 200, the data"
     })
     void theRulesOfEveryFolderThatHoldsAFileApply(String id, String file, int status, String text) throws Exception {

@@ -47,6 +47,7 @@ final class TaskWatch {
     private final class Running {
         private final Task<?> task;
         private final long thread = Thread.currentThread().getId();
+        private final TaskProcesses processes = TaskProcesses.ofThisThread();
         private long cpuNanosAtKill = -1;
 
         Running(Task<?> task) {
@@ -59,7 +60,15 @@ final class TaskWatch {
             return context == null ? cpuNanosAtKill >= 0 : context.isCompleted();
         }
 
+        /** A killed task's thread may wait on a pipe, or end and leave its processes running. */
+        void killProcessesIfKilled() {
+            if (task.reasonIfKilled().isDefined()) {
+                processes.kill();
+            }
+        }
+
         void stop() {
+            processes.note();
             long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread);
             if (cpuNanosAtKill < 0) {
                 cpuNanosAtKill = Math.max(0, cpuNanos);
@@ -79,6 +88,8 @@ final class TaskWatch {
     /** On the thread that will run the task. */
     static void add(Task<?> task, String slots, Duration timeLeft) {
         synchronized (BY_SLOTS) {
+            // What this thread starts from now on is not its last task's.
+            BY_SLOTS.values().forEach(TaskWatch::forgetEnded);
             TaskWatch watch = BY_SLOTS.get(slots);
             if (watch == null) {
                 watch = new TaskWatch(slots);
@@ -96,6 +107,7 @@ final class TaskWatch {
         while (look()) {
             if (asking.isDone() && System.nanoTime() - askedNanos > BETWEEN_ASKS.toNanos()) {
                 askedNanos = System.nanoTime();
+                noteProcesses();
                 asking = CompletableFuture.runAsync(this::ask, Threads::start);
             }
             LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
@@ -105,7 +117,7 @@ final class TaskWatch {
     /** False once no task is left. */
     private boolean look() {
         synchronized (BY_SLOTS) {
-            tasks.removeIf(Running::hasEnded);
+            forgetEnded();
             if (tasks.isEmpty()) {
                 BY_SLOTS.remove(slots);
                 return false;
@@ -114,6 +126,18 @@ final class TaskWatch {
                 tasks.forEach(Running::stop);
             }
             return true;
+        }
+    }
+
+    private void forgetEnded() {
+        List<Running> ended = tasks.stream().filter(Running::hasEnded).toList();
+        tasks.forEach(Running::killProcessesIfKilled);
+        tasks.removeAll(ended);
+    }
+
+    private void noteProcesses() {
+        synchronized (BY_SLOTS) {
+            tasks.forEach(running -> running.processes.note());
         }
     }
 

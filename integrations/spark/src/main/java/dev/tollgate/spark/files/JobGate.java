@@ -3,8 +3,9 @@ package dev.tollgate.spark.files;
 import dev.tollgate.spark.executors.HeldTaskSet;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.settings.Settings;
-import java.util.Optional;
+import dev.tollgate.spark.write.ModelSave;
 import java.util.Properties;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.DAGScheduler;
@@ -36,6 +37,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
         if (!(scheduler.eventProcessLoop() instanceof JobGate)) {
             new AddedFiles(context, settings).watch();
             RddListings.addTo(context);
+            GuardedFileSystems.addTo(context, settings.folders());
             HeldTaskSet.addTo(context);
             scheduler.setEventProcessLoop(new JobGate(scheduler, settings));
         }
@@ -73,18 +75,26 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
     }
 
     private JobListener admit(JobSubmitted job) {
-        Optional<RddWrite> write = RddWrite.ofJob(job.func());
+        Supplier<JobListener> admission =
+                () -> admit(job.finalRDD(), job.partitions().length, job.properties(), job.listener());
+        return RddWrite.ofJob(job.func())
+                .map(write -> ModelSave.undoneOnRefusal(write.folder(), () -> admit(write, admission)))
+                .orElseGet(admission);
+    }
+
+    private JobListener admit(RddWrite write, Supplier<JobListener> admission) {
         try {
-            write.ifPresent(files -> files.check(folders()));
-            return admit(job.finalRDD(), job.partitions().length, job.properties(), job.listener());
+            write.check(folders());
+            return admission.get();
         } catch (RuntimeException refusal) {
-            write.ifPresent(files -> files.undo(refusal));
+            write.undo(refusal);
             throw refusal;
         }
     }
 
     private JobListener admit(RDD<?> last, int results, Properties job, JobListener caller) {
         rddFiles.check(last);
+        RddWrite.checkpointsDue(last).forEach(folders()::checkChange);
         return RddJobs.admit(last, results, job, caller);
     }
 

@@ -60,6 +60,11 @@ record MetadataJobs(SparkContext context, Settings settings) {
 
     /** The job's function of one of its paths. {@code order} is that path's place in the job. */
     private record Piece(RDD<Object> job, int partition, int order, Object path) implements Serializable {
+        /** A footer comes as a file's name and length. A folder to list comes as a path, and its names may go anywhere. */
+        Optional<Path> footer() {
+            return path instanceof Tuple2<?, ?> file ? Optional.of(new Path((String) file._1())) : Optional.empty();
+        }
+
         List<Object> compute() {
             var one = new ParallelCollectionPartition<>(
                     job.id(), partition, Scala.seq(List.of(path)), Scala.tag(Object.class));
@@ -108,6 +113,10 @@ record MetadataJobs(SparkContext context, Settings settings) {
 
     /** By each piece's order. */
     private Map<Integer, List<Object>> compute(List<Piece> pieces) {
+        settings.folders()
+                .checkLinks(pieces.stream()
+                        .flatMap(piece -> piece.footer().stream())
+                        .toList());
         Map<Integer, List<Object>> results = new TreeMap<>();
         pieces.stream().collect(Collectors.groupingBy(this::barredFromDriver)).forEach((folder, own) -> {
             List<List<Object>> done = folder.isPresent() ? whereKept(folder.get(), own) : inDriver(own);
@@ -116,13 +125,10 @@ record MetadataJobs(SparkContext context, Settings settings) {
         return results;
     }
 
-    /** A footer comes as a file's name and length. A folder to list comes as a path, and its names may go anywhere. */
     private Optional<Folder> barredFromDriver(Piece piece) {
-        return piece.path() instanceof Tuple2<?, ?> file
-                ? settings.folders()
-                        .enclosing(new Path((String) file._1()))
-                        .filter(folder -> !Residency.of(folder).allows(settings.home()))
-                : Optional.empty();
+        return piece.footer()
+                .flatMap(settings.folders()::enclosing)
+                .filter(folder -> !Residency.of(folder).allows(settings.home()));
     }
 
     private static List<List<Object>> inDriver(List<Piece> pieces) {

@@ -2,10 +2,13 @@ package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.Lineage;
 import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Scala;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
@@ -18,6 +21,8 @@ import org.apache.spark.SparkEnv;
 import org.apache.spark.internal.io.HadoopWriteConfigUtil;
 import org.apache.spark.internal.io.SparkHadoopWriter;
 import org.apache.spark.internal.io.SparkHadoopWriterUtils;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.rdd.ReliableRDDCheckpointData;
 
 /** A job by which an RDD writes files, as {@code saveAsTextFile} does. It has no plan, so no rule sees where it writes. */
 record RddWrite(Path folder, Configuration conf) {
@@ -39,6 +44,14 @@ record RddWrite(Path folder, Configuration conf) {
         return Optional.ofNullable(conf.get(FileOutputFormat.OUTDIR))
                 .filter(name -> !name.isEmpty())
                 .map(name -> new RddWrite(Plans.qualified(new Path(name), conf), conf));
+    }
+
+    /** The folders that Spark will write after a job of this RDD. Each was fixed when its checkpoint was asked for. */
+    static Stream<Path> checkpointsDue(RDD<?> last) {
+        return Lineage.of(last).stream()
+                .flatMap(rdd -> Scala.list(rdd.checkpointData().toList()).stream())
+                .filter(data -> data instanceof ReliableRDDCheckpointData && !data.isCheckpointed())
+                .map(data -> new Path((String) Failable.get(() -> FieldUtils.readField(data, "cpDir", true))));
     }
 
     void check(Folders folders) {

@@ -54,6 +54,10 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
         if (destinations.isLeftAlone(insert)) {
             return write.executeCollect();
         }
+        return ModelSave.undoneOnRefusal(insert.outputPath(), () -> runAdmitted(write));
+    }
+
+    private InternalRow[] runAdmitted(SparkPlan write) {
         PlacedExec query = (PlacedExec) Plans.nodes(write)
                 .filter(PlacedExec.class::isInstance)
                 .findFirst()

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
-import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -113,7 +112,6 @@ class TaskWatchTest {
     }
 
     @Test
-    @KnownBug("NEW2055")
     void aProcessThatATaskHasStartedEndsWithItsLease() throws InterruptedException {
         try (Slots slots = slots(() -> began.getCount() > 0 ? Duration.ofHours(1) : Duration.ZERO)) {
             var unused = slots.during(
@@ -155,5 +153,31 @@ class TaskWatchTest {
                                 }
                             }
                         }));
+    }
+
+    @Test
+    void aCancelledTaskLeavesNoProcessThoughItsOwnThreadEnds() throws Exception {
+        try (Slots slots = slots(() -> Duration.ofHours(1))) {
+            JavaFutureAction<Void> job = slots.during(
+                    spark.sparkContext(),
+                    () -> JavaSparkContext.fromSparkContext(spark.sparkContext())
+                            .parallelize(List.of(1), 1)
+                            .foreachAsync(row -> {
+                                script = new ProcessBuilder("sh", "-c", "sleep 150 & echo; wait").start();
+                                script.inputReader().readLine();
+                                began.countDown();
+                                script.waitFor();
+                            }));
+            began.await();
+            ProcessHandle grandchild = script.children().findAny().orElseThrow();
+
+            job.cancel(true);
+
+            assertThat(script.waitFor(60, TimeUnit.SECONDS)).isTrue();
+            // One that nobody has reaped counts as alive, but has no command.
+            while (grandchild.info().command().isPresent()) {
+                Thread.sleep(10);
+            }
+        }
     }
 }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.PathFilter;
@@ -24,6 +26,7 @@ import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.spark.api.java.JavaRDDLike;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -180,5 +183,51 @@ class JobGateTest {
                         job, org.apache.hadoop.mapred.TextInputFormat.class, LongWritable.class, Text.class, 1);
             }
         };
+    }
+
+    @Test
+    void theDriversOwnCodeDoesNotChangeOneOfSeveralCopies() throws IOException {
+        Path kept = Files.writeString(copied.resolve("file"), "row");
+        var file = new org.apache.hadoop.fs.Path(kept.toString());
+        var fresh = new org.apache.hadoop.fs.Path(copied + "/day=1/file");
+        var own = new org.apache.hadoop.fs.Path(lake + "/own/direct");
+        FileSystem.get(context.hadoopConfiguration()).close();
+        FileSystem files = FileSystem.getLocal(new Configuration());
+        files.copyFromLocalFile(file, own);
+
+        for (ThrowingCallable change : List.<ThrowingCallable>of(
+                () -> files.create(fresh).close(),
+                () -> files.createFile(fresh).recursive().build().close(),
+                () -> files.createNewFile(fresh),
+                () -> files.copyFromLocalFile(own, fresh),
+                () -> files.rename(own, fresh),
+                () -> files.rename(file, own.suffix("2")),
+                () -> files.delete(file, false),
+                () -> files.delete(new org.apache.hadoop.fs.Path(lake.toString()), true))) {
+            assertThatThrownBy(change).hasMessageContaining("is kept at [fra, sin]");
+        }
+
+        assertThat(copied.toFile().list()).containsExactly("file");
+        assertThat(files.delete(own, false)).isTrue();
+    }
+
+    @Test
+    void anRddIsNotCheckpointedInOneOfSeveralCopies() {
+        context.setCheckpointDir(copied.toString());
+        var rows = context.parallelize(List.of("a"), 1);
+        rows.checkpoint();
+        context.setCheckpointDir(lake + "/own/checkpoints");
+
+        assertThatThrownBy(() -> rows.map(row -> row).count()).hasMessageContaining("is kept at [fra, sin]");
+    }
+
+    @Test
+    @KnownBug("NEW2264")
+    void fileContextDoesNotChangeOneOfSeveralCopies() throws IOException {
+        var file = new org.apache.hadoop.fs.Path(
+                Files.writeString(copied.resolve("file"), "row").toString());
+
+        assertThatThrownBy(() -> FileContext.getLocalFSFileContext().delete(file, false))
+                .hasMessageContaining("is kept at [fra, sin]");
     }
 }

@@ -1,8 +1,7 @@
-package dev.tollgate.relay;
+package dev.tollgate.files;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -15,13 +14,14 @@ import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a file has another name in one restricted folder. A file knows only how many names it has, so for one with
  * several, the folder is searched. Where the search cannot see all of it, the answer is yes.
  */
-final class HardLinks {
+public final class HardLinks {
     private static final long LONGEST_SEARCH_MS = 5000;
 
     /** A new name changes a file's stamps, but a move of the folder above it does not. So no search is trusted for long. */
@@ -33,11 +33,11 @@ final class HardLinks {
     private final Path root;
     private @Nullable Search last;
 
-    HardLinks(Path root) {
+    public HardLinks(Path root) {
         this.root = root;
     }
 
-    boolean mayLeadTo(Path file) {
+    public boolean mayLeadTo(Path file) {
         Map<String, Object> about;
         try {
             about = Files.readAttributes(file, "unix:nlink,isRegularFile,ctime,fileKey,dev");
@@ -54,9 +54,7 @@ final class HardLinks {
 
     private synchronized Search searchAfter(FileTime changed) {
         Search search = last;
-        if (search == null
-                || changed.toMillis() + STAMP_MARGIN_MS >= search.dateMs
-                || Monotonic.millis() > search.startMs + TRUSTED_MS) {
+        if (search == null || changed.toMillis() + STAMP_MARGIN_MS >= search.dateMs || search.ageMs() > TRUSTED_MS) {
             search = new Search();
             try {
                 Files.walkFileTree(root.toRealPath(), search);
@@ -71,13 +69,17 @@ final class HardLinks {
     /** Finds the files that have several names. */
     private static final class Search extends SimpleFileVisitor<Path> {
         final long dateMs = System.currentTimeMillis();
-        final long startMs = Monotonic.millis();
+        final long startNanos = System.nanoTime();
         final Set<Object> linked = new HashSet<>();
 
         /** No link leads from one to another. */
         final Set<Object> devices = new HashSet<>();
 
         boolean whole = true;
+
+        long ageMs() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        }
 
         @Override
         public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes basic) {
@@ -95,7 +97,7 @@ final class HardLinks {
             } catch (IOException fault) {
                 return visitFileFailed(file, fault);
             }
-            if (Monotonic.millis() > startMs + LONGEST_SEARCH_MS) {
+            if (ageMs() > LONGEST_SEARCH_MS) {
                 whole = false;
                 return FileVisitResult.TERMINATE;
             }

@@ -1,0 +1,141 @@
+package dev.tollgate.spark.files;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.write.ModelSave;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import javassist.util.proxy.ProxyFactory;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.SparkContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks what the driver changes through Hadoop's file systems, with no plan or job: users' own code does, and so does MLlib.
+ * Callers cast a file system to its class, so Hadoop is given a subclass of each in place of a wrapper. No setting names those,
+ * since executors have the same settings.
+ */
+final class GuardedFileSystems {
+    /** Each changes all the paths that it is given. An empty folder holds no rows, so it may be made or deleted. */
+    private static final Set<String> CHANGES = Set.of(
+            "create",
+            "createFile",
+            "createNonRecursive",
+            "append",
+            "appendFile",
+            "concat",
+            "truncate",
+            "rename",
+            "delete",
+            "setTimes",
+            "moveFromLocalFile");
+
+    private static final String COPY = "copyFromLocalFile";
+    private static final String EXISTS = "exists";
+    private static final Map<Class<?>, Class<?>> SUBCLASSES = new ConcurrentHashMap<>();
+
+    /** The subclasses outlive an application, and the next one may lack the extension. */
+    private record Guard(SparkContext context, Folders folders) {}
+
+    private static volatile @Nullable Guard guard;
+
+    private GuardedFileSystems() {}
+
+    @SuppressWarnings("unchecked")
+    static void addTo(SparkContext context, Folders folders) {
+        guard = new Guard(context, folders);
+        Configuration conf = context.hadoopConfiguration();
+        // Hadoop loads its list at the first call.
+        Failable.run(() -> FileSystem.getFileSystemClass("file", null));
+        Map<String, Class<?>> byScheme = (Map<String, Class<?>>) staticField(FileSystem.class, "SERVICE_FILE_SYSTEMS");
+        byScheme.replaceAll((scheme, plain) -> guarded(plain));
+
+        Map<ClassLoader, Map<String, WeakReference<Class<?>>>> byName =
+                (Map<ClassLoader, Map<String, WeakReference<Class<?>>>>)
+                        staticField(Configuration.class, "CACHE_CLASSES");
+        for (String name : conf.getValByRegex("^fs\\.[^.]+\\.impl$").values()) {
+            try {
+                Class<?> subclass = guarded(conf.getClassByName(name.trim()));
+                synchronized (byName) {
+                    requireNonNull(byName.get(conf.getClassLoader())).put(name.trim(), new WeakReference<>(subclass));
+                }
+            } catch (ClassNotFoundException | NoClassDefFoundError absent) {
+                // Hadoop's defaults name file systems that few installations have.
+            }
+        }
+
+        // Whoever holds one of the old ones may go on using it, so they are not closed.
+        Object cache = staticField(FileSystem.class, "CACHE");
+        synchronized (cache) {
+            ((Map<?, ?>) Failable.get(() -> FieldUtils.readField(cache, "map", true)))
+                    .values()
+                    .removeIf(files -> SUBCLASSES.containsKey(files.getClass()));
+        }
+    }
+
+    @SuppressWarnings("deprecation") // Hadoop makes the instances, so the handler must be the class's.
+    private static Class<?> guarded(Class<?> plain) {
+        if (ProxyFactory.isProxyClass(plain) || Modifier.isFinal(plain.getModifiers())) {
+            return plain;
+        }
+        return SUBCLASSES.computeIfAbsent(plain, absent -> {
+            ProxyFactory subclass = new ProxyFactory();
+            subclass.setSuperclass(plain);
+            subclass.setFilter(method ->
+                    CHANGES.contains(method.getName()) || List.of(COPY, EXISTS).contains(method.getName()));
+            subclass.setHandler(GuardedFileSystems::call);
+            return subclass.createClass();
+        });
+    }
+
+    private static Object call(Object files, Method method, Method plain, Object[] arguments) throws Throwable {
+        Guard current = guard;
+        if (current != null && !current.context.isStopped()) {
+            List<Path> paths = Stream.of(arguments)
+                    .filter(Path.class::isInstance)
+                    .map(Path.class::cast)
+                    .toList();
+            for (Path path : paths.subList(method.getName().equals(COPY) ? paths.size() - 1 : 0, paths.size())) {
+                check(method, (FileSystem) files, path, current.folders);
+            }
+        }
+        try {
+            return plain.invoke(files, arguments);
+        } catch (InvocationTargetException failed) {
+            throw requireNonNull(failed.getCause());
+        }
+    }
+
+    private static void check(Method method, FileSystem files, Path path, Folders folders) throws IOException {
+        if (method.getName().equals(EXISTS)) {
+            ModelSave.beforeAnyLookAt(files, files.makeQualified(path), folders);
+            return;
+        }
+        try {
+            folders.checkChange(files.makeQualified(path));
+        } catch (PlacementException refusal) {
+            if (!method.getName().equals("delete")
+                    || (files.exists(path) && files.listFiles(path, true).hasNext())) {
+                throw refusal;
+            }
+        }
+    }
+
+    private static Object staticField(Class<?> owner, String name) {
+        return Failable.get(() -> FieldUtils.readStaticField(owner, name, true));
+    }
+}

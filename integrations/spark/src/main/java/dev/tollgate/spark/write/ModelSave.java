@@ -1,0 +1,158 @@
+package dev.tollgate.spark.write;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.Residency;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.util.Utils;
+
+/**
+ * Undoes the save of an MLlib model if one of its writes is refused. MLlib deletes the old model first, and then makes a write
+ * for each part. Nothing marks the end of a save, so the copy of the old model is kept on the driver's own disk, until the
+ * thread's next write elsewhere or the application's end.
+ *
+ * @param backup it has a folder of the model's name, unless there was none before
+ * @param fromPython whether PySpark makes the calls for the parts, so that the stack does not show them to be one save
+ */
+public record ModelSave(FileSystem files, Path model, File backup, boolean fromPython) {
+    /** MLlib is not on every class path. */
+    private static final String WRITER = "org.apache.spark.ml.util.MLWriter";
+
+    private static final String OVERWRITE = "org.apache.spark.ml.util.FileSystemOverwrite";
+
+    /** Between that class and this one are a file system and its guard. */
+    private static final int MOST_FRAMES_TO_OVERWRITE = 12;
+
+    private static final Pattern PYTHON_PARTS = Pattern.compile(
+            "(metadata|stages|estimator|evaluator|bestModel|subModels|classifier|model_\\d+|epm_[^/]+)/.*");
+    private static final ThreadLocal<ModelSave> LAST = new ThreadLocal<>();
+
+    /** A save, and that of each model within it, begins by asking whether its folder exists. */
+    public static void beforeAnyLookAt(FileSystem files, Path path, Folders folders) {
+        if (!isAskedByMllib()) {
+            return;
+        }
+        long writers = writersOnStack();
+        ModelSave last = LAST.get();
+        if (last == null || !last.hasPart(path, writers > 1)) {
+            forget();
+            folders.checkWrite(path, Residency.ANYWHERE);
+            ModelSave save = new ModelSave(
+                    files,
+                    path,
+                    Utils.createTempDir(Utils.getLocalDir(SparkEnv.get().conf()), "model"),
+                    writers == 0);
+            save.copyOldModel();
+            LAST.set(save);
+        }
+    }
+
+    /** Runs a write to that folder. */
+    public static <T> T undoneOnRefusal(Path folder, Supplier<T> write) {
+        ModelSave save = LAST.get();
+        if (save == null || !save.hasPart(folder, writersOnStack() > 0)) {
+            forget();
+            return write.get();
+        }
+        try {
+            return write.get();
+        } catch (Exception fault) {
+            if (ExceptionUtils.indexOfType(fault, PlacementException.class) >= 0) {
+                save.undo(fault);
+            }
+            throw fault;
+        }
+    }
+
+    private boolean hasPart(Path folder, boolean withinWriter) {
+        String path = Folder.normal(folder);
+        String root = Folder.normal(model);
+        return path.startsWith(root)
+                && (withinWriter
+                        || (fromPython
+                                && PYTHON_PARTS
+                                        .matcher(path.substring(root.length()))
+                                        .matches()
+                                && !exists(folder)));
+    }
+
+    private void copyOldModel() {
+        try {
+            if (exists(model)) {
+                FileUtil.copy(files, model, oldModel(), false, files.getConf());
+            }
+        } catch (IOException fault) {
+            FileUtil.fullyDelete(backup);
+            throw new PlacementException(
+                    "Tollgate cannot keep a copy of " + model + " to put back after a refusal. Save to a new path. "
+                            + fault,
+                    fault);
+        }
+    }
+
+    /** An interrupt may be why the write failed. */
+    private void undo(Exception refusal) {
+        LAST.remove();
+        boolean interrupted = Thread.interrupted();
+        try {
+            files.delete(model, true);
+            if (oldModel().exists()) {
+                FileUtil.copy(oldModel(), files, model, false, files.getConf());
+            }
+            FileUtil.fullyDelete(backup);
+        } catch (IOException fault) {
+            throw new PlacementException(
+                    refusal.getMessage() + " The old model could not be put back. Until the application ends, it is in "
+                            + oldModel() + ". " + fault,
+                    refusal);
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private File oldModel() {
+        return new File(backup, model.getName());
+    }
+
+    private boolean exists(Path path) {
+        return Failable.getAsBoolean(() -> files.exists(path));
+    }
+
+    private static void forget() {
+        ModelSave last = LAST.get();
+        if (last != null) {
+            LAST.remove();
+            FileUtil.fullyDelete(last.backup);
+        }
+    }
+
+    /** This class's own questions pass the guard too, and then have two of its frames above MLlib's. */
+    private static boolean isAskedByMllib() {
+        List<String> callers = StackWalker.getInstance()
+                .walk(frames -> frames.limit(MOST_FRAMES_TO_OVERWRITE)
+                        .filter(frame -> frame.getClassName().equals(OVERWRITE)
+                                || frame.getMethodName().equals("beforeAnyLookAt"))
+                        .map(StackWalker.StackFrame::getClassName)
+                        .toList());
+        return callers.indexOf(OVERWRITE) == 1;
+    }
+
+    private static long writersOnStack() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.filter(frame -> frame.getClassName().equals(WRITER))
+                        .count());
+    }
+}

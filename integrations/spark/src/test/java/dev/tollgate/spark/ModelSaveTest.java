@@ -1,0 +1,101 @@
+package dev.tollgate.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.spark.files.JobGate;
+import dev.tollgate.spark.settings.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.ml.Pipeline;
+import org.apache.spark.ml.PipelineStage;
+import org.apache.spark.ml.feature.Tokenizer;
+import org.apache.spark.ml.util.FileSystemOverwrite;
+import org.apache.spark.ml.util.MLWriter;
+import org.apache.spark.sql.SparkSession;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every write is refused, as it asks for admission, for the session's bad value. */
+class ModelSaveTest {
+    @TempDir
+    static Path lake;
+
+    private static SparkSession spark;
+    private Path model;
+
+    @BeforeAll
+    static void start() {
+        spark = LocalSpark.withRules(lake, Map.of());
+        spark.conf().set("spark.tollgate.value", "none");
+        JobGate.addTo(spark.sparkContext(), Settings.of(spark.sparkContext().conf()));
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @BeforeEach
+    void saveTheOldModel() throws IOException {
+        model = Files.createTempDirectory(Files.createDirectories(lake.resolve("own")), "model");
+        writeMetadata("old");
+    }
+
+    @Test
+    void aRefusedOverwriteLeavesTheOldModel() {
+        Pipeline pipeline = new Pipeline().setStages(new PipelineStage[] {new Tokenizer()});
+
+        assertRefusalLeaves("old", () -> new Tokenizer().write().overwrite().save(model.toString()));
+        assertRefusalLeaves("old", () -> pipeline.write().overwrite().save(model.toString()));
+    }
+
+    @Test
+    void aModelOutsideTheKnownFoldersIsNotDeleted() throws IOException {
+        model = lake.resolve("unknown");
+        writeMetadata("old");
+
+        assertRefusalLeaves("old", () -> new Tokenizer().write().overwrite().save(model.toString()));
+    }
+
+    /** These are the calls that PySpark's own writers make. */
+    @Test
+    void aSaveFromPythonIsUndoneWhicheverPartIsRefused() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/metadata"));
+
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata("new");
+        assertRefusalLeaves("old", () -> new Tokenizer().save(model + "/stages/0"));
+    }
+
+    @Test
+    void aLaterRefusalDoesNotUndoASaveThatSucceeded() throws IOException {
+        new MLWriter() {
+            @Override
+            public void saveImpl(String path) {
+                Failable.run(() -> writeMetadata("new"));
+            }
+        }.overwrite().save(model.toString());
+
+        assertRefusalLeaves("new", () -> new Tokenizer().save(model + "/stages/0"));
+        assertRefusalLeaves("new", () -> spark.range(1).write().json(model + "/scores"));
+    }
+
+    private void writeMetadata(String text) throws IOException {
+        Files.writeString(Files.createDirectories(model.resolve("metadata")).resolve("part-0"), text);
+    }
+
+    private void assertRefusalLeaves(String metadata, ThrowingCallable write) {
+        assertThatThrownBy(write).isInstanceOf(PlacementException.class);
+        assertThat(model.resolve("metadata/part-0")).hasContent(metadata);
+        assertThat(model.toFile().list()).containsExactly("metadata");
+    }
+}

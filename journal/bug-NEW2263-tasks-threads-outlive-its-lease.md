@@ -1,0 +1,9 @@
+# NEW2263. A thread that a task has started computes on after its lease
+
+Status: open
+
+A developer that was a model found it while fixing [NEW2055](bug-NEW2055-script-outlives-its-lease.md), of which it is the rest.
+
+**Cause.** `TaskWatch` counts only the time of the task's own thread.
+
+**Right.** What a task has started ends with its lease. Java does not say which task a thread works for: a pool that one task starts may serve others.
