@@ -3,6 +3,7 @@ package dev.tollgate.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -216,5 +217,18 @@ class AmendmentTest {
         ClusterConfig next = new Amendment(restored, fenced).edit(founded.topology());
 
         assertThat(next.version()).isEqualTo(10_001_000_001L);
+    }
+
+    @Test
+    @KnownBug("NEW2242")
+    void aSuccessorsVersionsPassThoseOfARestoreThatItNeverHeardOf() {
+        ClusterConfig founded = ClusterConfig.found(
+                new Topology(List.of(new Site("a", "eu", 1, 8), new Site("b", "us", 1, 8)), List.of()));
+        ClusterConfig restored = new Amendment(founded, List.of()).renumber(1, 7);
+
+        ClusterConfig next =
+                new Amendment(founded, List.of(founded.cells().get(0).name())).edit(founded.topology());
+
+        assertThat(next.version()).as("relays take only a higher version").isGreaterThan(restored.version());
     }
 }

@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
 public final class AdminHandler {
     private static final Answer NOT_THE_AMENDER = new Answer.Unavailable(
             "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
+    private static final Answer RESTORED = new Answer.Unavailable(
+            "After an override, the topology changes only once every other cell has answered, or is fenced.");
 
     private final LeaderContext context;
     private final ResourceStates states;
@@ -124,7 +126,10 @@ public final class AdminHandler {
     }
 
     private Answer whyNotAmending() {
-        return peers.isFenced(states.cell()) ? new Answer.Gone("This cell is fenced.") : NOT_THE_AMENDER;
+        if (peers.isFenced(states.cell())) {
+            return new Answer.Gone("This cell is fenced.");
+        }
+        return isFirstStanding() && hasForgottenVersions() ? RESTORED : NOT_THE_AMENDER;
     }
 
     private Amendment amendment() {
@@ -161,19 +166,21 @@ public final class AdminHandler {
     }
 
     private void renumberAfterOverride() {
-        if (hasForgottenVersions() && states.estateAhead().charter().version() == states.version()) {
+        if (hasForgottenVersions()
+                && isFirstStanding()
+                && hasLatestVersion()
+                && states.estateAhead().charter().version() == states.version()) {
             ClusterConfig next = amendment()
                     .renumber(context.outbox().overrides(), states.ledger().dateMs());
             context.proposals().add(new Entry.Amend(next), outcome -> {});
         }
     }
 
-    /** Whether the next numbers may have been used before a restore. Any other cell would have told of them. */
+    /** Whether the next numbers may have been used before a restore. The other cells may have been restored too. */
     private boolean hasForgottenVersions() {
-        return context.outbox().overrides() > Amendment.overridesBefore(states.version())
-                && states.estate().has(Capability.RENUMBERED_VERSIONS)
-                && !peers.isFenced(states.cell())
-                && peers.fencedCells().size() == states.estate().cellCount() - 1;
+        return Amendment.predates(
+                        states.version(), states.cell(), context.outbox().overrides())
+                && states.estate().has(Capability.RENUMBERED_VERSIONS);
     }
 
     private void fence(String name, Consumer<Answer> reply) {
@@ -191,16 +198,19 @@ public final class AdminHandler {
     /** One cell numbers the versions. Its successor first makes sure that it has the last one, and that no more can come.
      * A version of its own shows that it has done so. */
     private boolean mayAmend() {
-        List<Integer> earlierCells = IntStream.range(0, states.cell()).boxed().toList();
-        LedgerView view = states.ledger();
-        if (hasForgottenVersions()
-                || peers.isFenced(states.cell())
-                || !earlierCells.stream().allMatch(view::fenced)) {
-            return false;
-        }
-        return Amendment.authorOf(states.version()) == states.cell()
-                || peers.allSay(gossip -> gossip.fencedCells().containsAll(peers.fencedCells())
-                        && gossip.charterVersion() <= states.version());
+        return isFirstStanding()
+                && !hasForgottenVersions()
+                && (Amendment.authorOf(states.version()) == states.cell() || hasLatestVersion());
+    }
+
+    private boolean isFirstStanding() {
+        return !peers.isFenced(states.cell())
+                && IntStream.range(0, states.cell()).allMatch(states.ledger()::fenced);
+    }
+
+    private boolean hasLatestVersion() {
+        return peers.allSay(gossip ->
+                gossip.fencedCells().containsAll(peers.fencedCells()) && gossip.charterVersion() <= states.version());
     }
 
     /** A repeat of an amendment that went through is a success too. */

@@ -182,6 +182,10 @@ final class CellRoute {
         return inForce;
     }
 
+    void forgetInForce() {
+        inForce = null;
+    }
+
     private void heard(Envelope.@Nullable InForce said) {
         if (!Objects.equals(said, inForce)) {
             inForce = said;

@@ -74,7 +74,7 @@ public final class ClusterRouter {
     }
 
     private void catchUp() {
-        known.standingCells().filter(known::isBehind).filter(catchingUp::add).forEach(cell -> {
+        known.cellsToAsk().filter(catchingUp::add).forEach(cell -> {
             var unused = sync(cell)
                     .thenRunAsync(
                             () -> catchingUp.remove(cell),

@@ -13,6 +13,12 @@ import java.util.stream.IntStream;
 final class KnownConfig {
     private final Switchboard switchboard;
     private final Set<String> fencedCells = ConcurrentHashMap.newKeySet();
+    /** The cells that have answered a sync, and have not been silent since. */
+    private final Set<Integer> answering = ConcurrentHashMap.newKeySet();
+
+    /** Those of them that another cell's configuration lacks, and that have yet to be asked again. */
+    private final Set<Integer> disowned = ConcurrentHashMap.newKeySet();
+
     private volatile Estate estate;
 
     KnownConfig(Switchboard switchboard, ClusterConfig founding) {
@@ -41,13 +47,22 @@ final class KnownConfig {
         return standingCells().findFirst().orElse(0);
     }
 
+    /** A restore can make a cell forget those that were added since its backup, so their leaders count too. */
+    IntStream cellsToAsk() {
+        return IntStream.range(0, switchboard.cellCount()).filter(this::isBehind);
+    }
+
     /** Whether a sync of the cell would change what is known, by what its leader last said. */
     boolean isBehind(int cell) {
+        if (disowned.contains(cell)) {
+            return true;
+        }
         Envelope.InForce said = switchboard.inForceAt(cell);
         long known = estate.charter().version();
         return said != null
                 && !fenced(cell)
                 && (said.version() > known
+                        || cell >= estate.cellCount()
                         || said.fences() > fencedCells.size()
                         || (said.version() < known && hasLastWord(cell)));
     }
@@ -55,6 +70,8 @@ final class KnownConfig {
     /** {@code before} is what was known when the cell was asked. */
     void learn(int cell, Answer answer, Estate before) {
         if (answer instanceof Answer.Synced synced) {
+            answering.add(cell);
+            disowned.remove(cell);
             fencedCells.addAll(synced.fencedCells());
             adopt(cell, synced.charter(), before);
         } else if (answer instanceof Answer.Reported reported) {
@@ -63,6 +80,13 @@ final class KnownConfig {
                     .forEach(fenced -> fencedCells.add(switchboard.nameOf(fenced)));
         } else if (answer instanceof Answer.Gone) {
             fencedCells.add(switchboard.nameOf(cell));
+            disowned.remove(cell);
+        } else if (answer instanceof Answer.Unavailable) {
+            answering.remove(cell);
+            disowned.remove(cell);
+            if (cell >= estate.cellCount()) {
+                switchboard.forgetInForceAt(cell);
+            }
         }
     }
 
@@ -71,13 +95,24 @@ final class KnownConfig {
     private synchronized void adopt(int from, ClusterConfig config, Estate before) {
         ClusterConfig known = estate.charter();
         boolean replaces = estate == before && hasLastWord(from) && !config.equals(known);
-        if (replaces || (config.version() > known.version() && !fenced(from))) {
+        boolean wasForgotten = from >= estate.cellCount();
+        if ((replaces || ((wasForgotten || config.version() > known.version()) && !fenced(from)))
+                && !disownsAnsweringCell(config)) {
             switchboard.use(config);
             estate = new Estate(config);
             if (!config.topology().tenants().equals(known.topology().tenants())) {
                 switchboard.tenantsChanged();
             }
         }
+    }
+
+    /** Such a configuration is from a log that has gone back, unless that cell turns out to have stopped since. */
+    private boolean disownsAnsweringCell(ClusterConfig config) {
+        List<Integer> lacking = answering.stream()
+                .filter(cell -> cell >= config.cells().size() && !fenced(cell))
+                .toList();
+        disowned.addAll(lacking);
+        return !lacking.isEmpty();
     }
 
     private boolean hasLastWord(int cell) {

@@ -111,6 +111,16 @@ public final class Switchboard implements Agent.Network {
         return routes.get(cell).inForce();
     }
 
+    /** Until that cell's leader is heard again. */
+    void forgetInForceAt(int cell) {
+        routes.get(cell).forgetInForce();
+    }
+
+    /** Counts every cell that this node has heard of, in any version. */
+    int cellCount() {
+        return routes.size();
+    }
+
     /** Open queries that may wait under the new rules must not count as a backlog. */
     void tenantsChanged() {
         routes.forEach(route -> route.throttle = new Throttle());

@@ -243,6 +243,6 @@ final class LostLoans {
     }
 
     private static void put(Stage stage, Topology edited) {
-        BlockingClient.await(stage.operator.request("PUT", "/v1/topology", edited, Object.class));
+        stage.change("/v1/topology", edited, Object.class);
     }
 }

@@ -79,7 +79,7 @@ final class Steps {
 
     void move(String heir, List<String> sites, List<String> tenants, @Nullable Integer leasesEndInS) {
         Assignment assignment = new Assignment(false, sites, tenants, null, leasesEndInS);
-        TopologyView answer = await(stage.operator.request("PUT", "/v1/cells/" + heir, assignment, TopologyView.class));
+        TopologyView answer = stage.change("/v1/cells/" + heir, assignment, TopologyView.class);
         stage.estate = new Estate(answer.charter());
         stage.verdict.note("moved " + sites + " and " + tenants + " to " + heir);
     }

@@ -149,8 +149,7 @@ final class Successions {
         List<TenantLimit> limits = IntStream.range(0, stage.estate.cellCount())
                 .mapToObj(cell -> new TenantLimit("limited" + cell, QUOTA_CORES, null, null))
                 .toList();
-        await(stage.operator.request(
-                "PUT", "/v1/topology", new Topology(topology.sites(), topology.links(), limits), Object.class));
+        stage.change("/v1/topology", new Topology(topology.sites(), topology.links(), limits), Object.class);
         return new Estate(await(stage.operator.topology()).charter());
     }
 
@@ -181,7 +180,7 @@ final class Successions {
     }
 
     private static TopologyView assign(Stage stage, String cell, Assignment assignment) {
-        return await(stage.operator.request("PUT", "/v1/cells/" + cell, assignment, TopologyView.class));
+        return stage.change("/v1/cells/" + cell, assignment, TopologyView.class);
     }
 
     private static void requireAdmissions(Stage stage, long sinceUs, Cell except) {
