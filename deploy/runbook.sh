@@ -76,7 +76,7 @@ is_fenced() {
 roll() {
   local node replicas
   mapfile -t replicas < <(nodes replica "$1")
-  [ ${#replicas[@]} -gt 0 ] || { echo "kit/cluster.json has no cell $1." >&2; return 2; }
+  [ -n "${replicas[*]}$(nodes agent "$1")" ] || { echo "kit/cluster.json has no cell $1." >&2; return 2; }
   if is_fenced "$1"; then replicas=(); fi
   for node in $(nodes agent "$1") $(printf '%s\n' "${replicas[@]}" | tac); do
     if await "${replicas[@]}" && on "$node" systemctl restart "tollgate@$node" && await "$node" && quotes "$node"; then

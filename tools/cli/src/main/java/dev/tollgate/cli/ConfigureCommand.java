@@ -1,5 +1,7 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.TollgateClient;
 import dev.tollgate.deploy.Hosts;
 import dev.tollgate.deploy.Kit;
 import dev.tollgate.deploy.Seat;
@@ -9,8 +11,12 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,6 +29,8 @@ import picocli.CommandLine.Option;
                 + " site or replacing a host, or to move or add replicas.")
 @SuppressWarnings("NullAway.Init")
 final class ConfigureCommand implements Callable<Integer> {
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
     @Option(names = "--topology", required = true, paramLabel = "FILE", description = "Sites and links.")
     private Path topology;
 
@@ -60,8 +68,26 @@ final class ConfigureCommand implements Callable<Integer> {
                         dataDir,
                         shape.exposure()),
                 join == null ? null : Documents.read(join, TopologyView.class),
+                this::askTopology,
                 this::print);
         return 0;
+    }
+
+    private Optional<TopologyView> askTopology(List<URI> agents) throws IOException {
+        ClientOptions options = ClientOptions.of(agents)
+                .withAuthority(out.resolve("authority.pem"))
+                .withTokenFile(out.resolve("operator.token"))
+                .withPatience(PATIENCE);
+        try (TollgateClient client = TollgateClient.connect(options)) {
+            return client.topology()
+                    .handle((view, fault) -> {
+                        if (fault != null) {
+                            System.err.println("The cluster did not say which cells are fenced: " + fault.getMessage());
+                        }
+                        return Optional.ofNullable(view);
+                    })
+                    .join();
+        }
     }
 
     private void print(Kit.Changes changes) {

@@ -14,6 +14,7 @@ import dev.tollgate.transport.Address;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Listen;
 import dev.tollgate.transport.NodeConfig.Peer;
+import java.net.URI;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -92,6 +93,24 @@ public record Deployment(
                         exposed != null,
                         port,
                         seats));
+    }
+
+    /** Whether the order would leave a replica with no host, which is right only once its cell is fenced. */
+    boolean strandsAReplica(Topology topology, Founding asked, Hosts listed) {
+        ClusterConfig config = added.amend(latest, topology);
+        return replicaSites.with(asked, config, added.fencedCells()).applyTo(config).cells().stream()
+                .filter(cell -> !added.fencedCells().contains(cell.name()))
+                .flatMap(cell -> cell.replicaSites().stream())
+                .anyMatch(site -> listed.at(site).isEmpty());
+    }
+
+    /** Of the agents whose hosts are still listed. */
+    List<URI> agentUrls(Hosts listed) {
+        return seats.stream()
+                .filter(seat -> seat.member().role() == NodeConfig.Role.AGENT
+                        && listed.at(seat.member().site()).contains(seat.host()))
+                .map(seat -> URI.create("https://" + seat.http()))
+                .toList();
     }
 
     Deployment joining(TopologyView answer) {

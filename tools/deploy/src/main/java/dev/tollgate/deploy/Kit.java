@@ -16,6 +16,7 @@ import dev.tollgate.transport.Revocations;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Tokens.Grant;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,6 +76,14 @@ public final class Kit {
             List<Seat> founders,
             @Nullable String dataDir) {}
 
+    /** The way to the cluster that runs on the kit's files. */
+    public interface RunningCluster {
+        RunningCluster UNREACHABLE = agents -> Optional.empty();
+
+        /** Empty if none of them answers. */
+        Optional<TopologyView> topology(List<URI> agents) throws IOException;
+    }
+
     private final Path root;
 
     private Kit(Path root) {
@@ -91,14 +101,22 @@ public final class Kit {
      */
     public static Changes write(Path root, Order order, @Nullable TopologyView joining, Consumer<Changes> announce)
             throws IOException, GeneralSecurityException {
+        return write(root, order, joining, RunningCluster.UNREACHABLE, announce);
+    }
+
+    /** The cluster is asked for its fences only if a replica would be left with no host. */
+    public static Changes write(
+            Path root, Order order, @Nullable TopologyView joining, RunningCluster cluster, Consumer<Changes> announce)
+            throws IOException, GeneralSecurityException {
         Path state = root.resolve("deployment.json");
         Deployment before = Files.exists(state) ? Documents.read(state, Deployment.class) : null;
         if (before == null && joining != null) {
             throw new InvalidInputException(
                     "--out", root + " is no kit. --join needs the one that the cluster was made with.");
         }
-        Deployment deployment =
-                before == null ? found(root, order) : amend(joining == null ? before : before.joining(joining), order);
+        Deployment deployment = before == null
+                ? found(root, order)
+                : amend(joining == null ? withFences(before, order, cluster) : before.joining(joining), order);
         Kit kit = new Kit(root);
         HostDigests announced = kit.announced(before == null);
         List<Seat> old = before == null ? List.of() : before.seats();
@@ -178,6 +196,18 @@ public final class Kit {
                 order.exposure(),
                 Objects.requireNonNullElse(order.port(), DEFAULT_PORT),
                 Objects.requireNonNullElse(order.dataDir(), DEFAULT_DATA_DIR));
+    }
+
+    /** A cell that the kit lacks must be founded on the very answer to its {@code cell add}, so no later one is taken. */
+    private static Deployment withFences(Deployment before, Order order, RunningCluster cluster) throws IOException {
+        List<URI> agents = before.agentUrls(order.hosts());
+        if (agents.isEmpty() || !before.strandsAReplica(order.topology(), order.founding(), order.hosts())) {
+            return before;
+        }
+        return cluster.topology(agents)
+                .filter(view -> view.cells().size() == before.latest().cells().size())
+                .map(before::joining)
+                .orElse(before);
     }
 
     private static Deployment amend(Deployment before, Order order) {

@@ -4,6 +4,7 @@ import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.transport.NodeConfig.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,17 +34,11 @@ final class Seating {
             int basePort,
             List<Seat> before) {
         Seating seating = new Seating(hosts, basePort);
-        List<Member> members =
-                Member.of(
-                                config,
-                                site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
-                                workers,
-                                relays)
-                        .stream()
-                        .filter(member -> !added.fenced(member))
-                        .filter(member ->
-                                member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
-                        .toList();
+        List<Member> members = Member.of(config, site -> AGENTS_PER_SITE, workers, relays).stream()
+                .filter(member -> !added.fenced(member))
+                .filter(member ->
+                        member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
+                .toList();
         for (Seat seat : before) {
             // By name, since an agent stays where it is when its site moves to another cell.
             members.stream()
@@ -57,10 +52,18 @@ final class Seating {
     }
 
     private void seatIfStanding(Member member) {
-        if (seats.stream().noneMatch(seat -> seat.member().equals(member))) {
+        if (seats.stream().noneMatch(seat -> seat.member().equals(member)) && !isSpareAgent(member)) {
             String host = emptiestHost(member);
             seats.add(new Seat(member, host, freePort(host)));
         }
+    }
+
+    /** A site's only host has one agent, which keeps its number. */
+    private boolean isSpareAgent(Member member) {
+        return member.role() == Role.AGENT
+                && hosts.at(member.site()).stream()
+                        .allMatch(host ->
+                                on(host).stream().anyMatch(seat -> seat.member().role() == Role.AGENT));
     }
 
     /** Nodes that stand in for one another go to different hosts first. */
@@ -71,8 +74,11 @@ final class Seating {
                                         && seat.member().cell().equals(member.cell()))
                                 .count())
                         .thenComparingInt(host -> on(host).size()))
-                .orElseThrow(() -> new InvalidInputException(
-                        "sites." + member.site(), "has no hosts, but " + member.name() + " runs there. List one."));
+                .orElseThrow(
+                        () -> new InvalidInputException(
+                                "sites." + member.site(),
+                                "has no hosts, but " + member.name()
+                                        + " runs there. List one, or move it with --replica-sites. If its cell is fenced, and no agent can be asked from here, give --join the answer to GET /v1/topology."));
     }
 
     private int freePort(String host) {

@@ -38,11 +38,13 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -142,6 +144,51 @@ class KitTest {
                         .founders())
                 .isEmpty();
         assertThat(config(changes.founders().get(0)).founding()).isEqualTo(joined);
+    }
+
+    @Test
+    void droppingASitesFirstHostLeavesItsOtherAgentRunning() throws Exception {
+        sites.put("d", List.of("d1.test", "d2.test"));
+        asked = new Founding(null, null, Map.of("all", List.of("a", "b", "c")));
+        write("a", "b", "c", "d");
+
+        sites.put("d", List.of("d2.test"));
+        Kit.Changes dropped = write("a", "b", "c", "d");
+        assertThat(dropped.toStop()).extracting(Seat::name).containsExactly("d-agent-1");
+        assertThat(dropped.toStart()).isEmpty();
+
+        sites.put("d", List.of("d2.test", "d3.test"));
+        Kit.Changes added = write("a", "b", "c", "d");
+        assertThat(added.toStop()).isEmpty();
+        assertThat(added.toStart()).extracting(Seat::host).containsExactly("d3.test");
+    }
+
+    @Test
+    void aLostCellsHostsAreDroppedAndRevokedOnlyOnceTheClusterSaysThatItIsFenced() throws Exception {
+        List<Site> all = new ArrayList<>(
+                Stream.of("a", "b").map(name -> new Site(name, name, 1, 8)).toList());
+        Founding apart = new Founding(null, null, Map.of("a", List.of("a", "a", "a"), "b", List.of("b", "b", "b")));
+        Hosts hosts = new Hosts(sites, overLink, reroutes);
+        sites.remove("c");
+        Kit.Order first =
+                new Kit.Order(new Topology(List.copyOf(all), List.of()), hosts, apart, null, null, null, null);
+        ClusterConfig founding = config(Kit.write(out, first).toStart().get(0)).founding();
+        sites.remove("b");
+        all.set(1, new Site("b", "b", 1, 8, Site.State.RETIRED));
+        Kit.Order order = new Kit.Order(new Topology(all, List.of()), hosts, Founding.DEFAULT, null, null, null, null);
+
+        Kit.RunningCluster standing = agents -> Optional.of(TopologyView.of(founding, true, List.of()));
+        for (Kit.RunningCluster cluster : List.of(Kit.RunningCluster.UNREACHABLE, standing)) {
+            assertThatThrownBy(() -> Kit.write(out, order, null, cluster, announce))
+                    .hasMessageContaining("has no hosts, but b-replica-1");
+        }
+        Kit.RunningCluster fenced = agents -> Optional.of(TopologyView.of(founding, true, List.of("b")));
+        Kit.Changes changes = Kit.write(out, order, null, fenced, announce);
+
+        assertThat(changes.toStart()).isEmpty();
+        assertThat(changes.toStop()).hasSize(4).allMatch(seat -> seat.host().equals("192.0.2.1"));
+        assertThat(Revocations.read(out.resolve("revoked.json")).sha256()).hasSize(4);
+        assertThat(Kit.write(out, order).changedHosts()).isEmpty();
     }
 
     @Test

@@ -37,6 +37,13 @@ class RunbookTest {
     }
 
     @Test
+    void rollRestartsTheAgentsOfAFencedCellWhoseReplicasHaveLeftTheKit() throws Exception {
+        assertThat(run(SCRIPT.replace("roll eu", "roll us"), "\"us\"", "")).containsExactly("us-agent has restarted.");
+        assertThat(run(SCRIPT.replace("roll eu", "roll typo"), "", ""))
+                .containsExactly("kit/cluster.json has no cell typo.");
+    }
+
+    @Test
     void onGivesSshAnIpv6AddressWithoutBrackets() throws Exception {
         assertThat(run(". \"$0\"; ssh() { echo \"$2\"; }; on six true; on us-agent true", "", ""))
                 .containsExactly("root@2001:db8::1", "root@us-agent");
