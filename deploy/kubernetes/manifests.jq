@@ -81,8 +81,10 @@ def pod($data_dir): {
     nodeSelector: {"tollgate.dev/site": .site},
     affinity: {podAntiAffinity: anti_affinity},
     automountServiceAccountToken: false,
-    securityContext: {
-      runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: "OnRootMismatch", seccompProfile: {type: "RuntimeDefault"}},
+    securityContext: ({
+      runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: "OnRootMismatch", seccompProfile: {type: "RuntimeDefault"}}
+      # Each new pod would otherwise draw a level, and relabel its volume. After a crash, that unseals the folder.
+      + if .role == "replica" then {seLinuxOptions: {level: "s0:c740,c741"}} else {} end),
     containers: [if all(.folders[]; .immutable) then container($data_dir) else container($data_dir) | with_cap_lease end],
     volumes: [
       {name: "config", secret: {secretName: .service, defaultMode: 288}},

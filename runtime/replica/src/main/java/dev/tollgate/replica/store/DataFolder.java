@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +73,7 @@ public record DataFolder(Path root, Identity identity) {
     /** Files there without the mark mean a downgrade, so the mark is made before any other, and never deleted. */
     private void emptyScratch() throws IOException {
         for (Path entry : Folders.list(Files.createDirectories(scratch()))) {
-            if (!entry.equals(startsKeptMark()) && !entry.equals(catchUpOrders())) {
+            if (!List.of(startsKeptMark(), catchUpOrders(), stopMark()).contains(entry)) {
                 Folders.delete(entry);
             }
         }
@@ -128,6 +129,11 @@ public record DataFolder(Path root, Identity identity) {
 
     Path sealPin(int which) {
         return root.resolve("seal-" + which);
+    }
+
+    /** It is in the scratch folder, so a start of an earlier release removes it too. */
+    Path stopMark() {
+        return scratch().resolve("stopped");
     }
 
     Path startsFile() {

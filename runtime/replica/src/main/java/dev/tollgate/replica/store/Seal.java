@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>How far the log was synced. That is written before each acknowledgement, so a shorter log has lost records.
  *   <li>That it is the latest seal. It names the change time of a <em>pin</em>, a file that is changed once the seal has
  *       moved on to the other pin. No program can set a change time, so no copy of the files holds, wherever it is put.
+ *       After a clean stop, the {@link StopMark} shows the same.
  * </ul>
  */
 public final class Seal implements Closeable {
@@ -49,6 +50,7 @@ public final class Seal implements Closeable {
         try {
             file.setLength(SealText.BYTES);
             renew(path, found.state());
+            StopMark.remove(data);
         } catch (IOException fault) {
             file.close();
             throw fault;
@@ -82,7 +84,11 @@ public final class Seal implements Closeable {
     /** Null if the seal is damaged, or a copy. */
     private static @Nullable SealText original(DataFolder data) throws IOException {
         SealText found = SealText.parse(Files.readAllBytes(data.sealFile()));
-        return found != null && found.pinned() == pinned(data, data.sealFile(), found.pin()) ? found : null;
+        return found != null
+                        && (found.pinned() == pinned(data, data.sealFile(), found.pin())
+                                || StopMark.vouchesFor(data, found))
+                ? found
+                : null;
     }
 
     private static boolean fitsLog(DataFolder data, SealText text) throws IOException {
@@ -228,8 +234,12 @@ public final class Seal implements Closeable {
     @Override
     public void close() throws IOException {
         synchronized (renewal) {
+            boolean wasOpen = file.getFD().valid();
             try (file) {
                 renew();
+            }
+            if (wasOpen) {
+                StopMark.leave(data, text);
             }
         }
     }

@@ -1,17 +1,23 @@
 package dev.tollgate.replica.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tollgate.replica.Samples;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealTest {
     private DataFolder data;
@@ -68,6 +74,56 @@ class SealTest {
     }
 
     @Test
+    void aStoppedFolderKeepsItsSealThroughAChangeOfMode() throws IOException {
+        try (Seal seal = Seal.open(data)) {
+            seal.noteSynced(7);
+        }
+        assumeBirthTimes();
+        changeModes();
+
+        assertThat(Seal.peek(data)).hasValue(7);
+        assertThat(holds()).isTrue();
+    }
+
+    /** As cp -a does, over the same inodes where it can. The last release does not know the mark of a stop. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noCopyOfAStoppedFolderHoldsOnceItsReplicaHasRunAgain(boolean ranLastRelease) throws IOException {
+        assertThat(holds()).isTrue();
+        Map<Path, byte[]> copy = new HashMap<>();
+        Map<Path, FileTime> times = new HashMap<>();
+        for (Path file : Folders.walk(data.root())) {
+            if (Files.isRegularFile(file)) {
+                copy.put(file, Files.readAllBytes(file));
+                times.put(file, Files.getLastModifiedTime(file));
+            }
+        }
+        awaitLaterChangeTime();
+        if (ranLastRelease) {
+            Folders.delete(data.scratch());
+            Files.createDirectory(data.scratch());
+        } else {
+            assertThat(holds()).isTrue();
+        }
+        for (Path file : copy.keySet()) {
+            Files.setLastModifiedTime(Files.write(file, copy.get(file)), times.get(file));
+        }
+        changeModes();
+
+        assertThat(holds()).isFalse();
+    }
+
+    @Test
+    @KnownBug("NEW2241")
+    void aKilledReplicasFolderKeepsItsSealThroughAChangeOfMode() throws IOException {
+        try (Seal unused = Seal.open(data)) {
+            changeModes();
+
+            assertThat(holds()).isTrue();
+        }
+    }
+
+    @Test
     void onlyAnEarlierReleasesFolderIsSealedAsItIsFound() throws IOException {
         assertThat(holds()).isTrue();
 
@@ -91,7 +147,22 @@ class SealTest {
         }
     }
 
+    private void assumeBirthTimes() throws IOException {
+        Path probe =
+                Files.setLastModifiedTime(Files.createFile(data.scratch().resolve("born")), FileTime.fromMillis(0));
+        assumeTrue(
+                ((FileTime) Files.getAttribute(probe, "creationTime")).toMillis() > 0, "birth times are not kept here");
+    }
+
+    private void changeModes() throws IOException {
+        awaitLaterChangeTime();
+        for (Path file : Folders.walk(data.root())) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+        }
+    }
+
     private boolean holds() throws IOException {
+        data.claim().close();
         try (Seal seal = Seal.open(data)) {
             return seal.holds();
         }
