@@ -82,6 +82,21 @@ class SlowVotesTest {
         }
     }
 
+    @Test
+    void aLeaderWhoseDiskAloneIsSlowMakesWay() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("before", 1);
+            cell.awaitAgreement();
+            int slow = cell.leader();
+
+            slowDownSyncs(cell.get(slow));
+
+            TestCell.awaitTrue(() -> cell.leader() != slow);
+            cell.admit("after", 1);
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
     private static void slowDownSyncs(Replica replica) throws Exception {
         Object writer = Internals.read(Internals.division(replica).getRaftLog(), "fileLogWorker");
         Object machine = Internals.read(writer, "stateMachine");

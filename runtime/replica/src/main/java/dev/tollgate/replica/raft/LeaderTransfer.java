@@ -78,6 +78,9 @@ final class LeaderTransfer {
     private boolean keepsUp(PeerStatus status) {
         boolean sameProcess = status.incarnation() == incarnation;
         incarnation = status.incarnation();
-        return sameProcess && status.current() && status.last().index() >= committedWhenAsked;
+        return sameProcess
+                && status.current()
+                && !status.details().resting()
+                && status.last().index() >= committedWhenAsked;
     }
 }

@@ -29,6 +29,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param terms the latest terms of its records. Null from the release before this one.
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
      * @param ledger null from release 0.4.0 or earlier
+     * @param brisk its disk and processor have kept {@link Pace}. False from those releases.
+     * @param resting it was too slow as the leader, and does not want the lead back yet
      */
     record Details(
             boolean leads,
@@ -44,7 +46,9 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             long origin,
             @Nullable Terms terms,
             @Nullable List<Position> tailTerms,
-            LedgerCheck.@Nullable Report ledger) {}
+            LedgerCheck.@Nullable Report ledger,
+            boolean brisk,
+            boolean resting) {}
 
     /**
      * How far the restart rule lets it take part.
