@@ -11,6 +11,6 @@ Found by a model's reading of [SU1](bug-SU1-restore-reuses-versions.md)'s fix, a
 
 **Fix.** The cell that changes the topology jumps after each of its overrides, once every standing cell has said that it has no later version. Each cell has its own ranges to jump to.
 
-**Tests.** `RestoredVersionsTest`.
+**Tests.** `VersionNumbersTest`.
 
 **Cost.** After an override of that cell, no change is possible until every other has answered once, or is fenced. A restored successor's versions have 13 digits or more.

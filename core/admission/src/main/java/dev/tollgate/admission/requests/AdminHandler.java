@@ -145,6 +145,9 @@ public final class AdminHandler {
         ClusterConfig config = states.estate().charter();
         if (config.featureLevel() >= raise.level()) {
             sync(reply);
+        } else if (isChanging()) {
+            // The ledger would refuse it, but it would stay in the log, which the last release could then not read.
+            reply.accept(new Answer.Unavailable("Another change is under way."));
         } else if (mayAmend() && peers.allHaveThisVersion()) {
             ClusterConfig raised = amendment().raise(raise.level());
             ClusterConfig next = raised.clusterId() == null && raise.clusterId() != null
@@ -165,11 +168,12 @@ public final class AdminHandler {
         }
     }
 
+    private boolean isChanging() {
+        return states.estateAhead().charter().version() != states.version();
+    }
+
     private void renumberAfterOverride() {
-        if (hasForgottenVersions()
-                && isFirstStanding()
-                && hasLatestVersion()
-                && states.estateAhead().charter().version() == states.version()) {
+        if (hasForgottenVersions() && isFirstStanding() && hasLatestVersion() && !isChanging()) {
             ClusterConfig next = amendment()
                     .renumber(context.outbox().overrides(), states.ledger().dateMs());
             context.proposals().add(new Entry.Amend(next), outcome -> {});

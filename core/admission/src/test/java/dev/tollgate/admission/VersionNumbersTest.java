@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.ArrayDeque;
@@ -19,8 +21,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The leader of one of two cells, which has been restored with an override. */
-class RestoredVersionsTest {
+/** No two configurations get one version, from the leaders of two cells. */
+class VersionNumbersTest {
     private static final Topology TOPOLOGY =
             new Topology(List.of(new Site("s0", "r0", 1, 10), new Site("s1", "r1", 1, 10)), List.of());
     private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 2, 3));
@@ -29,6 +31,8 @@ class RestoredVersionsTest {
     private final Leader[] leaders = new Leader[2];
     private final Deque<Runnable> underWay = new ArrayDeque<>();
     private long now;
+    private long overrides = 1;
+    private final List<Entry> proposed = new ArrayList<>();
 
     @Test
     void versionsJumpOnceEveryRestoredCellHasBeenHeard() {
@@ -53,12 +57,32 @@ class RestoredVersionsTest {
         assertThat(versionAt(1)).isGreaterThan(own.version() + 1_000_000).isEqualTo(versionAt(1));
     }
 
+    /** The last release cannot even read a raise that the ledger has refused. */
+    @Test
+    void noRaiseOfTheLevelIsLoggedBehindAChangeThatIsUnderWay() {
+        overrides = 0;
+        ClusterConfig old = new Amendment(FIRST, List.of()).raise(FeatureLevel.LATEST - 1);
+        start(0, old);
+        start(1, old);
+        Request raise = new Request.RaiseFeatureLevel(FeatureLevel.LATEST);
+
+        leaders[0].request(new Request.Amend(TOPOLOGY.withAdmissionUsd(5.0), old.version()), answer -> {}, now);
+        Answer early = ask(0, raise);
+
+        assertThat(proposed)
+                .noneMatch(entry ->
+                        entry instanceof Entry.Amend amend && amend.charter().featureLevel() == FeatureLevel.LATEST);
+        assertThat(early).isInstanceOf(Answer.Unavailable.class);
+        assertThat(((Answer.Synced) ask(0, raise)).charter().featureLevel()).isEqualTo(FeatureLevel.LATEST);
+    }
+
     private void start(int cell, ClusterConfig config) {
         MemoryHistory history = new MemoryHistory();
         ledgers[cell] = new Ledger(Snapshot.founding(config, cell), history);
         Outbox outbox = new Outbox() {
             @Override
             public void propose(Batch batch) {
+                proposed.addAll(batch.entries());
                 underWay.add(() -> leaders[cell].applied(ledgers[cell].apply(batch), now));
             }
 
@@ -74,7 +98,7 @@ class RestoredVersionsTest {
 
             @Override
             public long overrides() {
-                return 1;
+                return overrides;
             }
         };
         leaders[cell] = new Leader(
