@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,13 +13,22 @@ import java.util.List;
 
 /** Cuts {@code {"FIELD": [a, b]}} into the bytes of its entries, so that each can be read, and fail, alone. */
 public final class JsonList {
-    private static final JsonFactory SYNTAX_ONLY = new JsonFactory();
+    private static final JsonFactory SYNTAX_ONLY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(Integer.MAX_VALUE)
+                    .build())
+            .build();
+
+    private static final int LIST_DEPTH = 2;
+
+    /** Far beyond any valid entry. Jackson needs memory for each level. */
+    private static final int MOST_DEPTH = 100;
 
     private JsonList() {}
 
     /** Stops at the first entry past {@code limit}, so the caller can tell that there were too many. */
     public static List<byte[]> split(byte[] json, String field, int limit) {
-        try (JsonParser parser = SYNTAX_ONLY.createParser(withoutSurrogates(json))) {
+        try (JsonParser parser = SYNTAX_ONLY.createParser(outline(json))) {
             if (parser.nextToken() != JsonToken.START_OBJECT
                     || !field.equals(parser.nextFieldName())
                     || parser.nextToken() != JsonToken.START_ARRAY
@@ -40,16 +50,33 @@ public final class JsonList {
         }
     }
 
-    /** Jackson refuses half a pair even in a field name that it skips. Here such an escape becomes another of its length. */
-    private static byte[] withoutSurrogates(byte[] json) {
-        byte[] masked = json;
-        for (int at = 2; at < json.length; at++) {
-            if (json[at - 2] == '\\' && json[at - 1] == 'u' && (json[at] == 'd' || json[at] == 'D')) {
-                masked = masked == json ? json.clone() : masked;
-                masked[at] = '0';
+    /** Jackson checks even what it skips. So it gets a copy of the same length, without the entries' texts or deepest parts. */
+    private static byte[] outline(byte[] json) {
+        byte[] outline = json.clone();
+        int depth = 0;
+        int at = 0;
+        while (at < json.length) {
+            int end = json[at] == '"' ? endOfText(json, at) : at + 1;
+            depth -= json[at] == '}' || json[at] == ']' ? 1 : 0;
+            if (depth > MOST_DEPTH) {
+                Arrays.fill(outline, at, end, (byte) ' ');
+            } else if (depth >= LIST_DEPTH && end > at + 1) {
+                Arrays.fill(outline, at + 1, end, (byte) ' ');
+                // An entry that is itself a text must keep its end.
+                outline[depth == LIST_DEPTH ? end - 1 : at + 1] = '"';
             }
+            depth += json[at] == '{' || json[at] == '[' ? 1 : 0;
+            at = end;
         }
-        return masked;
+        return outline;
+    }
+
+    private static int endOfText(byte[] json, int start) {
+        int at = start + 1;
+        while (at < json.length && json[at] != '"') {
+            at += json[at] == '\\' ? 2 : 1;
+        }
+        return Math.min(at + 1, json.length);
     }
 
     private static byte[] entry(JsonParser parser, byte[] json) throws IOException {
