@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.IOUtils;
 
 /** Carries one replica's connections to another, with a delay. It can be cut. */
@@ -26,6 +27,7 @@ final class Relay implements Closeable {
     private final int target;
     private final long delayMs;
     private volatile boolean cut;
+    private volatile long openingMs;
     private volatile String banned;
     private volatile boolean caughtOne;
 
@@ -37,6 +39,11 @@ final class Relay implements Closeable {
 
     String address() {
         return "127.0.0.1:" + listener.getLocalPort();
+    }
+
+    /** Holds each new connection up for that long, as its handshakes are on starved cores. */
+    void openSlowly(long millis) {
+        openingMs = millis;
     }
 
     void setCut(boolean now) {
@@ -82,6 +89,10 @@ final class Relay implements Closeable {
 
     private void copy(Socket from, Socket to) {
         ScheduledExecutorService line = Executors.newSingleThreadScheduledExecutor(Threads.named("relay"));
+        long opensAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(openingMs);
+        while (System.nanoTime() < opensAtNanos) {
+            LockSupport.parkNanos(opensAtNanos - System.nanoTime());
+        }
         try {
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = from.getInputStream().read(buffer)) > 0 && !cut; ) {

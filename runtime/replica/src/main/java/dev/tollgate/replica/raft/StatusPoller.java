@@ -31,9 +31,12 @@ final class StatusPoller implements AutoCloseable {
     /** Each failure costs a new connection. */
     private static final long PAUSES_AFTER_FAULT = 3;
 
+    private static final long FIRST_TIMEOUT_MS = 3000;
+    private static final long LONGEST_TIMEOUT_MS = 12_000;
+
     /** The calls to another replica. Both may block for seconds. */
     interface Line {
-        PeerStatus ask(String name) throws IOException;
+        PeerStatus ask(String name, long timeoutMs) throws IOException;
 
         void hangUp(String name);
     }
@@ -58,6 +61,7 @@ final class StatusPoller implements AutoCloseable {
     private final Set<String> underWay = ConcurrentHashMap.newKeySet();
     private final Map<String, Poll> latest = new ConcurrentHashMap<>();
     private final Map<String, Long> reached = new ConcurrentHashMap<>();
+    private final Map<String, Long> timeoutsMs = new ConcurrentHashMap<>();
     private final Line line;
     private volatile long wantedNanos = System.nanoTime();
     private volatile long spellBeganNanos = wantedNanos;
@@ -119,8 +123,9 @@ final class StatusPoller implements AutoCloseable {
 
     private void ask(String name) {
         long askedNanos = System.nanoTime();
+        long timeoutMs = Objects.requireNonNullElse(timeoutsMs.remove(name), FIRST_TIMEOUT_MS);
         try {
-            PeerStatus status = line.ask(name);
+            PeerStatus status = line.ask(name, timeoutMs);
             reached.put(name, status.incarnation());
             latest.put(name, new Poll(askedNanos, System.nanoTime(), status, null, false));
         } catch (IOException | RuntimeException fault) {
@@ -131,6 +136,10 @@ final class StatusPoller implements AutoCloseable {
                     name, new Poll(askedNanos, System.nanoTime(), null, why, code == Status.Code.UNAVAILABLE));
             if (why.contains("certificate") && (before == null || !Objects.equals(before.fault, why))) {
                 LOG.warn("{} cannot be reached: {}", name, why);
+            }
+            if (code == Status.Code.DEADLINE_EXCEEDED) {
+                // The next poll must open a connection too, so with no more time than this one it might never succeed.
+                timeoutsMs.put(name, Math.min(LONGEST_TIMEOUT_MS, 2 * timeoutMs));
             }
             // After a failure gRPC refuses calls for up to two minutes, though the peer may be back.
             if (code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED) {
