@@ -4,6 +4,8 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -93,8 +95,14 @@ final class CellFigures {
         return report.dateDoubtMs() == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : report.dateDoubtMs() / 1e3;
     }
 
-    private double configured(int resource) {
-        return (double) estate.resource(resource).capacity();
+    /** A draining site's data is still read, so the alerts must tell it from a retired one. */
+    private double configured(int index) {
+        Resource resource = estate.resource(index);
+        int site = estate.siteIndex(resource.name());
+        boolean drains = site != Estate.NONE && estate.site(site).state() == Site.State.DRAINING;
+        return drains
+                ? 1000.0 * estate.site(site).servers() * estate.site(site).coresPerServer()
+                : (double) resource.capacity();
     }
 
     private MetricSnapshot ofCell(String name, String help, long value) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.server.Calls.Reply;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,22 @@ class SavedTopologyTest {
                 .isEqualTo("3");
         assertThat(eu.put("/v1/topology?base_version=3", second.toString()).at("/version"))
                 .isEqualTo("4");
+    }
+
+    @Test
+    void theMetricThatTheAlertsGoByTellsADrainingSiteFromARetiredOne() throws Exception {
+        for (String state : List.of("retired", "draining")) {
+            ObjectNode edited = saved();
+            ((ObjectNode) edited.at("/sites/0")).put("state", state);
+            await(() -> eu.put("/v1/topology", edited.toString()).status() == 200);
+
+            String line = "tollgate_resource_configured{cell=\"eu\",resource=\"fra\"} ";
+            await(() -> {
+                String metrics = eu.get("/metrics").text();
+                assertThat(metrics).doesNotContain(line + (state.equals("retired") ? "1" : "0"));
+                return metrics.contains(line);
+            });
+        }
     }
 
     private ObjectNode saved() {

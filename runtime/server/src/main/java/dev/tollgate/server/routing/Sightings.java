@@ -77,7 +77,10 @@ public final class Sightings implements AutoCloseable {
     private void recall(String line) {
         String[] words = line.split(" ", -1);
         boolean hasId = words.length == WORDS + 2;
-        if ((words.length == WORDS || (hasId && (clusterId == null || words[9].equals(clusterId))))
+        boolean mayBeOurs = hasId
+                ? clusterId == null || words[9].equals(clusterId)
+                : words.length == WORDS && founding.clusterId() == null;
+        if (mayBeOurs
                 && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))
                 && (words[0].equals(cluster)
                         || descendsFrom(number(words[1]), (int) number(words[2]), number(words[3])))) {

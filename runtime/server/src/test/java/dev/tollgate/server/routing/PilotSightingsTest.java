@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
-import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PilotSightingsTest {
     @Test
-    @KnownBug("KN18")
     void aClusterThatWasFoundedWithAnIdTakesNoSightingWithoutOne(@TempDir Path folder) {
         ClusterConfig withoutId = ClusterConfig.found(new Topology(List.of(new Site("a", "r", 1, 10)), List.of()));
         try (Sightings pilot = new Sightings(folder.resolve("seen"), withoutId)) {
