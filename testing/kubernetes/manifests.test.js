@@ -182,6 +182,14 @@ const PROMISES = {
     },
     plant: (manifests) => first(manifests, "replica").pod.volumes.push({ name: "data", emptyDir: {} }),
   },
+  "a replica's new pod keeps the SELinux level of its volume": {
+    check(manifests) {
+      for (const { pod } of nodesOf(manifests).filter((node) => node.config.data_dir)) {
+        assert.match(pod.securityContext.seLinuxOptions?.level ?? "", /^s0:c\d+,c\d+$/);
+      }
+    },
+    plant: (manifests) => delete first(manifests, "replica").pod.securityContext.seLinuxOptions,
+  },
   "a drain takes one replica of a cell, or one agent of a site, at a time": {
     check(manifests) {
       const nodes = nodesOf(manifests);

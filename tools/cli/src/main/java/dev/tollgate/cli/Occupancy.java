@@ -45,21 +45,35 @@ final class Occupancy {
                 && seen.reserved() + seen.lentIdle() <= resource.capacity();
     }
 
-    /** A fenced cell's resources are left out: they are lost, and will never be reported again. */
-    List<String> unsettled(Estate estate) {
+    /** Nobody reports a fenced cell's resources, so they count only if they are closed, or have just been lowered. */
+    List<String> unsettled(Estate before, Estate estate) {
         return IntStream.range(0, estate.resourceCount())
                 .filter(index -> estate.isOpen(index) && !estate.isLifted(index))
+                .filter(index -> !isLost(estate.resource(index)) || mustDrain(index, before, estate))
                 .mapToObj(estate::resource)
-                .filter(resource -> !view.cells().get(resource.owner()).fenced() && !settled(resource))
+                .filter(resource -> !settled(resource))
                 .map(resource -> resource.name() + ": " + remainder(resource))
                 .toList();
+    }
+
+    private static boolean mustDrain(int index, Estate before, Estate after) {
+        long capacity = after.resource(index).capacity();
+        return capacity == 0
+                || (index < before.resourceCount()
+                        && capacity < before.resource(index).capacity());
+    }
+
+    private boolean isLost(Resource resource) {
+        return view.cells().get(resource.owner()).fenced();
     }
 
     /** Why the resource has not settled. */
     String remainder(Resource resource) {
         ResourceView seen = byName.get(resource.name());
         if (seen == null || !known(resource)) {
-            return "its cell does not report it";
+            return isLost(resource)
+                    ? "its cell is fenced, so give it to another with 'cell move'"
+                    : "its cell does not report it";
         }
         long excess = seen.reserved() + seen.lentIdle() - resource.capacity();
         return excess > 0 ? Wording.amount(resource.name(), excess) + " to go" : "its cell has yet to hear of it";

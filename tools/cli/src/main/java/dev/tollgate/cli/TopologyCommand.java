@@ -102,7 +102,7 @@ final class TopologyCommand {
                 if (dryRun) {
                     out().lines(List.of("", "Nothing was changed."));
                 }
-                return dryRun || waitS <= 0 || drained(client, new Estate(next)) ? 0 : 1;
+                return dryRun || waitS <= 0 || drained(client, new Estate(view.charter()), new Estate(next)) ? 0 : 1;
             }
         }
 
@@ -126,11 +126,11 @@ final class TopologyCommand {
             }
         }
 
-        private boolean drained(TollgateClient client, Estate estate) throws InterruptedException {
+        private boolean drained(TollgateClient client, Estate before, Estate estate) throws InterruptedException {
             long start = System.nanoTime();
             Progress progress = new Progress();
             while (true) {
-                List<String> left = new Occupancy(await(client.capacity())).unsettled(estate);
+                List<String> left = new Occupancy(await(client.capacity())).unsettled(before, estate);
                 if (left.isEmpty()) {
                     out().line("Everything has drained to its capacity.");
                     return true;

@@ -8,12 +8,17 @@ import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.deploy.layout.ReplicaSites;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.testbed.wan.WanConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,19 +120,34 @@ record Plan(
     }
 
     Plan joining(TopologyView answer) {
+        AddedCells joined = added.joining(latest, answer);
         return new Plan(
                 id,
                 founding,
-                answer.charter(),
+                joined.amend(answer.charter(), withUnapplied(answer)),
                 agents,
                 workers,
                 scale,
                 wan,
                 basePort,
                 exposure,
-                added.joining(latest, answer),
+                joined,
                 firstPorts,
                 replicaSites);
+    }
+
+    /** The topology in force, and the sites and links of this plan that it has never had. Their processes run already. */
+    private Topology withUnapplied(TopologyView view) {
+        Topology inForce = view.topology();
+        Set<String> applied = Set.copyOf(view.resources());
+        Stream<Site> sites = latest.topology().sites().stream().filter(site -> !applied.contains(site.name()));
+        Stream<Link> links = latest.topology().links().stream()
+                .filter(link -> !applied.contains(Resource.linkName(link.a(), link.b())));
+        return new Topology(
+                Stream.concat(inForce.sites().stream(), sites).toList(),
+                Stream.concat(inForce.links().stream(), links).toList(),
+                inForce.tenants(),
+                inForce.admissionUsd());
     }
 
     Plan fencing(String cell) {

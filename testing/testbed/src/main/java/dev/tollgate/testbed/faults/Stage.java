@@ -151,8 +151,8 @@ final class Stage {
     }
 
     /** Puts a topology or a move, on top of whichever version is in force. */
-    <T> T change(String path, Object body, Class<T> answer) {
-        Poll.until(EVENTUALLY, () -> BlockingClient.await(operator.topology()).latest());
+    <T> T change(String path, Object body, Class<T> answer) throws IOException, InterruptedException {
+        Poll.await(EVENTUALLY, () -> BlockingClient.await(operator.topology()).latest());
         long version = BlockingClient.await(operator.topology()).version();
         return BlockingClient.await(operator.request("PUT", path + "?base_version=" + version, body, answer));
     }

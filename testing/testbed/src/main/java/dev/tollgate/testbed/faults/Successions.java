@@ -144,7 +144,7 @@ final class Successions {
         }
     }
 
-    private static Estate giveEachCellAQuota(Stage stage) {
+    private static Estate giveEachCellAQuota(Stage stage) throws IOException, InterruptedException {
         Topology topology = stage.estate.topology();
         List<TenantLimit> limits = IntStream.range(0, stage.estate.cellCount())
                 .mapToObj(cell -> new TenantLimit("limited" + cell, QUOTA_CORES, null, null))
@@ -179,7 +179,8 @@ final class Successions {
         return new Topology(sites, links, topology.tenants());
     }
 
-    private static TopologyView assign(Stage stage, String cell, Assignment assignment) {
+    private static TopologyView assign(Stage stage, String cell, Assignment assignment)
+            throws IOException, InterruptedException {
         return stage.change("/v1/cells/" + cell, assignment, TopologyView.class);
     }
 

@@ -1,0 +1,41 @@
+package dev.tollgate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OccupancyTest {
+    private static final Site OPEN = new Site("a", "r", 2, 8);
+
+    private final Occupancy ofFencedCell = new Occupancy(new CapacityView(
+            List.of(),
+            List.of(new CapacityView.CellView("all", 0, false, null, true, 0, 0, 0, 0, List.of())),
+            List.of()));
+
+    @Test
+    void aFencedCellsSiteIsNotCalledDrained() {
+        Estate draining = estate(new Site("a", "r", 2, 8, Site.State.DRAINING));
+
+        assertThat(ofFencedCell.unsettled(draining, draining))
+                .singleElement()
+                .asString()
+                .contains("fenced");
+        assertThat(ofFencedCell.unsettled(estate(OPEN), estate(new Site("a", "r", 1, 8))))
+                .hasSize(1);
+    }
+
+    @Test
+    void aFencedCellsSiteThatIsNotLoweredHoldsNothingUp() {
+        assertThat(ofFencedCell.unsettled(estate(OPEN), estate(OPEN))).isEmpty();
+    }
+
+    private static Estate estate(Site site) {
+        return new Estate(ClusterConfig.found(new Topology(List.of(site), List.of())));
+    }
+}
