@@ -1,6 +1,6 @@
-# KN18. Another cluster's old sightings stop a sound cell
+# KN18. Another cluster's old sightings stopped a sound cell
 
-Status: open
+Status: fixed
 
 A pilot cluster's machines keep their `NAME.seen.found` files from below feature level 3. They are used for a new cluster whose first sites, links and quotas have the same names. The old sightings stop the new cell.
 
@@ -8,6 +8,8 @@ A pilot cluster's machines keep their `NAME.seen.found` files from below feature
 
 **Cause.** `Sightings` takes a line with no cluster ID even if its own founding has one. It is the rest of [NEW62](bug-NEW62-added-cell-erases-sightings.md).
 
-**Right.** Another cluster's sightings are ignored. No fix was tried.
+**Fix.** A node whose founding has a cluster ID takes only lines with that ID. Every new cluster has one.
 
-**Expected failure.** `PilotSightingsTest.aClusterThatWasFoundedWithAnIdTakesNoSightingWithoutOne` reproduces it in a unit test. It was not run on real processes. It shows that the old sighting is taken, and does not go on to the stop.
+**Test.** `PilotSightingsTest.aClusterThatWasFoundedWithAnIdTakesNoSightingWithoutOne`. It was not run on real processes.
+
+**Cost.** An agent that has been off since before level 3, and is then given an added cell's founding, forgets what it had seen before the upgrade.

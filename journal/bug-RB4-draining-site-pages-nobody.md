@@ -1,6 +1,6 @@
-# RB4. A lost site pages nobody if it is draining
+# RB4. A lost site paged nobody if it was draining
 
-Status: open
+Status: fixed
 
 A draining site's nodes are killed. Queries on its data are rejected as `unreachable`, but the shipped alerts raise only two tickets.
 
@@ -8,6 +8,6 @@ A draining site's nodes are killed. Queries on its data are rejected as `unreach
 
 **Cause.** `TollgateSiteUnreachable` needs `tollgate_resource_configured > 0`, which is 0 for a draining site. It is the rest of [W21](bug-W21-lost-site-pages-nobody.md).
 
-**Right.** The alert pages for any site that is not retired. No fix was tried.
+**Fix.** That metric gives a draining site's cores, and is 0 only for a retired one. The rules are unchanged.
 
-**Expected failure.** `testing/bugs/run --scripts RB4` shows it.
+**Test.** `SavedTopologyTest.theMetricThatTheAlertsGoByTellsADrainingSiteFromARetiredOne`.

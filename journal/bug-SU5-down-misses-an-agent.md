@@ -1,6 +1,6 @@
-# SU5. `down` leaves an agent that `cell add --dir` forgot
+# SU5. `down` left an agent that `cell add --dir` had forgotten
 
-Status: open
+Status: fixed
 
 `up --extend` adds a site, and `cell add --dir` comes before `topology apply`. Later, `down` stops 8 of 9 processes, and exits with 0.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Plan.joining` replaces the extended plan with the topology in force.
 
-**Right.** The new site's agent stays listed, and is stopped. No fix was tried.
+**Fix.** The plan keeps each site and link that the cluster has never had.
 
-**Expected failure.** `testing/bugs/run --scripts SU5`. That script has not yet been seen to show it in its present form.
+**Test.** `PlanTest.anAddedCellKeepsTheSitesAndLinksThatAreNotAppliedYet`.

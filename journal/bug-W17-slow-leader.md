@@ -1,6 +1,6 @@
-# W17. A slow leader keeps the lead, and reports itself healthy
+# W17. A slow leader kept the lead while its cell collapsed
 
-Status: open
+Status: fixed
 
 At 2,000 queries a second, the leader alone has syncs of 1 s, or 3% of a core. A third or less of the queries are decided, for as long as that lasts. `/health` is 200, and no problem is listed.
 
@@ -8,6 +8,13 @@ At 2,000 queries a second, the leader alone has syncs of 1 s, or 3% of a core. A
 
 **Cause.** `Fitness` reacts only to a standstill.
 
-**Right.** It makes way for a follower. No fix was tried.
+**Fix.** Four times a second, each replica notes whether its thread woke 20 ms late, or what it had logged by the last look is still not synced (`Pace`). A leader with 30 such looks among its last 40 hands the lead over,
+if a majority of the replicas have 4 or fewer. It is not handed the lead back until it has recovered, nor for two minutes. That time doubles at each repeat, since it may be slow only under a leader's load.
 
-**Expected failure.** `testing/bugs/run --scripts W17`. That script has not yet been seen to show it in its present form.
+**No churn on a busy machine.** Replicas that are equally slow are not on both sides of so wide a gap, and one long pause is one look. A replica that has made way does not count towards the next majority while it rests.
+
+**Not chosen.** The length of the leader's queue cannot tell a slow leader from too much load, under which elections would only take more time.
+
+**Tests.** `SlowVotesTest.aLeaderWhoseDiskAloneIsSlowMakesWay`, `PaceTest`.
+
+**Cost.** The cell is slow for about 10 s first. Polls have two more fields, which 0.4.0 skips. The slow replica logs why it made way, and its `/health` stays 200, since it still serves as a follower.
