@@ -9,7 +9,7 @@ and gave its cores to a new query. The restarted one did neither. Once it led, t
 
 **Fix.** From `Capability.SHARES_BY_LINE` on, a renewal uses the code that an admission does. The record that raises the level counts every line anew.
 Below that level the old count stays, since replicas of 0.4.0 apply the same log, and a snapshot now stores it (`staleShares`), so a restart changes nothing.
-A checkpoint of 0.4.0 lacks that field, so the upgrade's own restart can still part a replica. [The comparison of ledgers](replicas-compare-ledgers.md) repairs that, unless every replica parts alike: [NEW2007](bug-NEW2007-upgrade-parts-every-replica-alike.md).
+A checkpoint of 0.4.0 lacks that field, so the upgrade's own restart can still part a replica. [The comparison of ledgers](replicas-compare-ledgers.md) repairs that. For when every replica would part alike, see [NEW2007](bug-NEW2007-upgrade-parts-every-replica-alike.md).
 
 **What lost.** The one-line fix at every level parted from the older release in 4 of 637 random logs. Fixing only level 4 would have left the bug to every cluster whose level is held back by a node that is down.
 

@@ -1,6 +1,6 @@
 # NEW2007. The upgrade's own restarts can lose an admission by LE1
 
-Status: open
+Status: fixed
 
 Found by a tester that was a model. Three replicas of 0.4.0 had [LE1](bug-LE1-restart-parts-a-replica.md)'s stale count, and the quota's owner was down. They admitted a query into the room of a lapsed lease,
 and were upgraded one by one. That query was then 404, and 150 of 100 cores were acknowledged. Restarting them on 0.4.0 would have done the same.
@@ -8,6 +8,11 @@ and were upgraded one by one. That query was then 404, and 150 of 100 cores were
 **Cause.** A checkpoint of 0.4.0 lacks that count. So each replica refuses the logged admission when it applies the log again. Their digests agree, and the one right ledger had none.
 It takes a loan that has lapsed since the last checkpoint, or lapses during the upgrade.
 
-**Cure, not tried.** Apply the log from such a checkpoint with each count that it could have had, and keep the result that refuses the fewest admissions.
+**Fix.** Below level 4, a replica that loads a checkpoint with such a line also keeps `OtherReadings`: a ledger for each count that the checkpoint may stand for. They apply every batch beside its own, in the old log and then from the old leader.
+If one takes a record that the replica refuses, the replica applies the log again from that reading. A reading goes when it refuses what the replica takes, or has come to the same state. All go once this replica leads, must take a checkpoint, or has applied 2 million records.
 
-**Test.** The expected failure in `SharesOfALineTest`.
+**What lost.** A trial of the log at the start alone misses a loan that lapses during the upgrade. Ending the doubtful lease only when an admission needs its room is simpler, but gives the events other numbers than clients have read.
+
+**Cost.** Up to 15 more ledgers, of 200,000 leases in all or one whole copy, and no checkpoint meanwhile. It takes a replacement whose old query is not yet completed, both on a borrowed quota's share.
+
+**Test.** `OldCheckpointReadingTest`, on a real log. What is left is [NEW2200](bug-NEW2200-lapsed-lease-comes-back.md).

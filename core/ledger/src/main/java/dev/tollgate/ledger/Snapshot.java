@@ -233,6 +233,14 @@ public record Snapshot(
                     : holderNames.stream().map(String::intern).toList();
             return new ReplacedLease(lease.sharingNames(), successor.intern(), resumedUntilMs, names, staleShares);
         }
+
+        public ReplacedLease withStaleShares(@Nullable Claims stale) {
+            return new ReplacedLease(lease, successor, resumedUntilMs, holderNames, stale);
+        }
+    }
+
+    public Snapshot withReplaced(List<ReplacedLease> others) {
+        return new Snapshot(log, topology, queries, loans, clockMs, leases, others);
     }
 
     public ClusterConfig charter() {

@@ -85,7 +85,11 @@ final class StandingShares {
 
     /** Sound replicas may count differently until the level rises, which then counts anew. */
     long digest() {
-        return accounts.estate().has(Capability.SHARES_BY_LINE) ? Digests.ofAmounts(used, amount -> amount) : 0;
+        return accounts.estate().has(Capability.SHARES_BY_LINE) ? digestOfCounts() : 0;
+    }
+
+    long digestOfCounts() {
+        return Digests.ofAmounts(used, amount -> amount);
     }
 
     void released(Leases.Held held) {
@@ -102,8 +106,12 @@ final class StandingShares {
     }
 
     private Claims borrowedQuotas(Claims claims) {
+        return borrowedQuotas(claims, accounts.estate(), cell);
+    }
+
+    static Claims borrowedQuotas(Claims claims, Estate estate, int cell) {
         return claims.map((index, amount) -> {
-            Resource resource = accounts.estate().resource(index);
+            Resource resource = estate.resource(index);
             return resource.owner() != cell && resource.isTenantQuota() ? amount : 0;
         });
     }

@@ -7,9 +7,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,27 +40,6 @@ class SharesOfALineTest {
         renewAReplacementOnToTheShare(FeatureLevel.THREE);
         apply(new Entry.Amend(new Amendment(ledger.snapshot().charter(), List.of()).raise(FeatureLevel.FOUR)));
         assertThat(twentyMoreFit(restarts)).isTrue();
-    }
-
-    @Test
-    @KnownBug("NEW2007")
-    void aCheckpointOfTheLastReleaseGivesTheCountOfTheReplicaThatWroteIt() {
-        renewAReplacementOnToTheShare(FeatureLevel.THREE);
-        Snapshot ours = ledger.snapshot();
-        List<Snapshot.ReplacedLease> theirs = ours.replaced().stream()
-                .map(old -> new Snapshot.ReplacedLease(old.lease(), old.successor(), 0, old.holderNames(), null))
-                .toList();
-        ledger = new Ledger(
-                new Snapshot(
-                        ours.log(),
-                        ours.topology(),
-                        ours.queries(),
-                        ours.loans(),
-                        ours.clockMs(),
-                        ours.leases(),
-                        theirs),
-                history);
-        assertThat(twentyMoreFit(false)).isFalse();
     }
 
     private void renewAReplacementOnToTheShare(int featureLevel) {

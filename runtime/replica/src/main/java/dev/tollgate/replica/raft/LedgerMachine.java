@@ -6,6 +6,7 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.OtherReadings;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
@@ -26,6 +27,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
@@ -74,6 +76,7 @@ final class LedgerMachine extends BaseStateMachine {
             Ledger ledger,
             DigestTrail trail,
             CheckpointSchedule schedule,
+            OtherReadings readings,
             Proposal.Joiner pieces) {}
 
     /** What a batch gave. {@code applied} is null if it was out of turn. */
@@ -112,6 +115,10 @@ final class LedgerMachine extends BaseStateMachine {
 
     private State open(@Nullable Checkpoint from) throws IOException {
         Snapshot snapshot = from == null ? founding : from.ledger();
+        return open(from, snapshot, new OtherReadings(snapshot));
+    }
+
+    private State open(@Nullable Checkpoint from, Snapshot snapshot, OtherReadings readings) throws IOException {
         DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (from != null) {
@@ -124,7 +131,7 @@ final class LedgerMachine extends BaseStateMachine {
         Activity activity = new Activity(snapshot, from == null ? null : from.activity(), history);
         Ledger ledger = new Ledger(snapshot, activity);
         DigestTrail trail = new DigestTrail(from == null ? Position.NONE : from.position(), ledger);
-        return new State(history, activity, ledger, trail, schedule, new Proposal.Joiner());
+        return new State(history, activity, ledger, trail, schedule, readings, new Proposal.Joiner());
     }
 
     /** Ratis calls this just before it loads its log. */
@@ -193,10 +200,14 @@ final class LedgerMachine extends BaseStateMachine {
 
     private void apply(TransactionContext transaction) throws IOException {
         LogEntryProto entry = transaction.getLogEntry();
-        State now = state;
         Position position = new Position(entry.getTerm(), entry.getIndex());
         terms = terms.with(position, LoggedTerms.stampOf(entry));
-        Step step = advance(now, entry);
+        if (transaction.getStateMachineContext() != null) {
+            // This replica proposed it, so its own ledger now answers.
+            state.readings.settle();
+        }
+        Step step = advanceBestReading(entry);
+        State now = state;
         if (step != null && now.ledger.hasLevel(FeatureLevel.TWO)) {
             terms = terms.withOrigin(LoggedTerms.stampOf(entry));
         }
@@ -211,13 +222,39 @@ final class LedgerMachine extends BaseStateMachine {
             otherSites.follow(applied.books().estate(), applied.books()::fenced);
             listener.applied(applied);
         }
-        if (overruledAt == null && now.schedule.applied(step.bytes)) {
+        if (overruledAt == null && now.readings.areSettled() && now.schedule.applied(step.bytes)) {
             checkpoint(now, position);
         }
     }
 
+    private @Nullable Step advanceBestReading(LogEntryProto entry) throws IOException {
+        State now = state;
+        Step step = advance(now, entry, batch -> now.readings.apply(batch, now.history));
+        Snapshot better = step == null || step.applied == null || now.readings.areSettled()
+                ? null
+                : now.readings.betterThan(now.ledger, step.applied.outcomes());
+        if (better == null) {
+            return step;
+        }
+        Checkpoint from = requireNonNull(checkpoints.latest());
+        now.history.close();
+        state = open(from, better, now.readings);
+        step = applyAgain(from.position().index(), entry.getIndex());
+        listener.historyReplaced();
+        return step;
+    }
+
+    /** Returns what the last entry gave. */
+    private @Nullable Step applyAgain(long after, long last) throws IOException {
+        Step step = null;
+        for (long index = after + 1; index <= last; index++) {
+            step = advance(state, requireNonNull(log.division().getRaftLog().get(index)), batch -> {});
+        }
+        return step;
+    }
+
     /** Null unless the entry completes a batch. */
-    private static @Nullable Step advance(State now, LogEntryProto entry) {
+    private static @Nullable Step advance(State now, LogEntryProto entry, Consumer<Batch> beforehand) {
         ByteString bytes = entry.hasStateMachineLogEntry()
                 ? now.pieces.add(entry.getStateMachineLogEntry().getLogData())
                 : null;
@@ -225,6 +262,7 @@ final class LedgerMachine extends BaseStateMachine {
         if (bytes != null) {
             // The leader decodes its own batch too, since the object may hold what the bytes do not.
             Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
+            beforehand.accept(batch);
             step = new Step(batch.epoch(), bytes.size(), now.ledger.apply(batch));
             now.history.endBatch();
             if (step.applied != null) {
@@ -280,9 +318,8 @@ final class LedgerMachine extends BaseStateMachine {
         checkpoints.keepAsParted();
         state = open(checkpoints.adopt(good.folder(), good.position()));
         checkpoints.dropAllBut(1);
-        for (long index = from + 1; index <= applied; index++) {
-            advance(state, requireNonNull(log.division().getRaftLog().get(index)));
-        }
+        state.readings.settle();
+        applyAgain(from, applied);
         rejoined();
         return true;
     }
@@ -316,6 +353,7 @@ final class LedgerMachine extends BaseStateMachine {
                 && betweenEntries
                 && !applied.equals(Position.NONE)
                 && now.schedule.begin()) {
+            now.readings.settle();
             now.history.endBatch();
             checkpoint(now, applied);
         }

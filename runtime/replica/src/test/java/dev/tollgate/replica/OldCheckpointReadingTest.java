@@ -1,0 +1,214 @@
+package dev.tollgate.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Cell;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
+import dev.tollgate.ports.Ports;
+import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.Epochs;
+import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.Members;
+import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.store.CheckpointForgery;
+import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Identity;
+import dev.tollgate.testing.KnownBug;
+import dev.tollgate.transport.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The cell has a standing share of 50 cores of a quota. In each of two lines, a query of 12 has replaced one of 8. A checkpoint
+ * of 0.4.0 does not say whether a line counts for 12 or for 20, so nor whether a further 22 or 14 outlast the quota's owner.
+ */
+class OldCheckpointReadingTest implements Consensus.Listener {
+    private static final Topology LINE = Samples.charter(2).topology();
+    private static final ClusterConfig CHARTER = ClusterConfig.found(
+                    new Topology(LINE.sites(), LINE.links(), List.of(new TenantLimit("t", 100.0, null, null))),
+                    List.of(new Cell("a", List.of("s0"), List.of("s0")), new Cell("b", List.of("s1"), List.of("s1"))))
+            .foundedAt(FeatureLevel.THREE);
+    private static final int QUOTA = new Estate(CHARTER).resourceIndex(Resource.coreQuotaName("t"));
+    private static final int SITE_CORES = 32_000;
+
+    @TempDir
+    Path root;
+
+    private final BlockingQueue<Applied> applied = new LinkedBlockingQueue<>();
+    private volatile Throwable fault;
+    private DataFolder data;
+    private Consensus consensus;
+    private long epoch;
+    private long seq;
+
+    @ParameterizedTest
+    @CsvSource({"0, 22, false", "1, 22, true", "1, 14, false", "2, 14, true"})
+    void aRestartKeepsWhatWasAnswered(int staleLines, int further, boolean lapses) throws Exception {
+        restartAfterALapse(staleLines, further, lapses, SITE_CORES - 24 - (lapses ? 0 : further));
+    }
+
+    @Test
+    @KnownBug("NEW2200")
+    void aLeaseThatLapsedStaysEndedThoughNobodyHasTakenItsRoom() throws Exception {
+        restartAfterALapse(1, 22, true, 1);
+    }
+
+    private void restartAfterALapse(int staleLines, int further, boolean lapses, int rest) throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            data.redeem(Files.createFile(root.resolve("ticket")));
+            long events;
+            try (Consensus old = lead()) {
+                apply(new Entry.Lent(QUOTA, 1, 100_000));
+                apply(new Entry.OpenShares(CHARTER.version(), List.of(QUOTA)));
+                replace("first", staleLines > 1);
+                replace("second", staleLines > 0);
+                checkpoint();
+                admit("further", "t", further, null);
+                apply(new Entry.TermOver(0, Long.MAX_VALUE));
+                admit("rest", "other", rest, null);
+                events = apply(new Entry.Barrier()).books().tally().events();
+            }
+            CheckpointForgery.dropStaleShares(data);
+
+            try (Consensus upgraded = lead()) {
+                assertThat(upgraded.history().find("rest")).isNotNull();
+                assertThat(upgraded.history().find("further").ending()).isEqualTo(lapses ? Lease.State.EXPIRED : null);
+                assertThat(apply(new Entry.Barrier()).books().tally().events()).isEqualTo(events);
+            }
+        }
+        assertThat(fault).isNull();
+    }
+
+    /** A stale line's replacement finds the share taken, and comes on to it at a renewal. */
+    private void replace(String line, boolean stale) throws Exception {
+        admit(line + "-old", "t", 8, null);
+        for (int filler = 0; stale && filler < 10; filler++) {
+            admit(line + filler, "t", 4, null);
+        }
+        assertThat(admit(line, "t", 12, line + "-old").onShare()).isEqualTo(!stale);
+        for (int filler = 0; stale && filler < 10; filler++) {
+            apply(new Entry.Complete(line + filler, null));
+        }
+        assertThat(apply(new Entry.Renew(line)).held().get(0).onShare()).isTrue();
+    }
+
+    private void checkpoint() throws Exception {
+        apply(new Entry.Note(new double[40_000]));
+        TestCell.awaitTrue(() -> {
+            try {
+                return new Checkpoints(data).latestPosition() != null;
+            } catch (IOException failed) {
+                throw new UncheckedIOException(failed);
+            }
+        });
+    }
+
+    private Consensus lead() throws Exception {
+        NodeConfig config = new NodeConfig(
+                "r",
+                NodeConfig.Role.REPLICA,
+                "s1",
+                "b",
+                data.root().toString(),
+                new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:" + Ports.free()),
+                CHARTER,
+                List.of(),
+                null);
+        consensus = new Consensus(
+                config,
+                Members.of(config, CHARTER.cells().get(1)),
+                data,
+                Snapshot.founding(CHARTER, 1),
+                new RaftTuning(100_000, 6, Duration.ofHours(1), 16 << 20),
+                this);
+        consensus.start();
+        consensus.witnessesHeard(Hearing.ENOUGH);
+        TestCell.awaitTrue(() -> consensus.leadingTerm() != Consensus.NOT_LEADING);
+        epoch = Epochs.next(consensus.leadingTerm(), epoch);
+        seq = 0;
+        commit(Batch.opening(epoch, 0));
+        return consensus;
+    }
+
+    private Snapshot.HeldLease admit(String id, String tenant, int cores, String replaces) throws Exception {
+        Query query = Query.of(id, 10, List.of(Input.of(List.of("s1"), 1, cores)))
+                .withTenant(tenant)
+                .withReplaces(replaces);
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "s1", List.of("s1"), List.of("s1"))),
+                new Placement.Reserved(Map.of("s1", cores * 1000L), Map.of()),
+                0);
+        Applied result = apply(new Entry.Admit(query, new Decision.Admission(id, placement, 0, 1)));
+        assertThat(result.outcomes().get(0)).isInstanceOf(Outcome.Found.class);
+        return result.held().get(0);
+    }
+
+    private Applied apply(Entry entry) throws Exception {
+        return commit(new Batch(epoch, ++seq, 0, List.of(entry)));
+    }
+
+    private Applied commit(Batch batch) throws Exception {
+        consensus.propose(batch);
+        Applied next;
+        do {
+            next = applied.poll(1, TimeUnit.MINUTES);
+        } while (next.epoch() != epoch);
+        return next;
+    }
+
+    @Override
+    public void applied(Applied result) {
+        applied.add(result);
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+        fault = cause;
+    }
+
+    @Override
+    public boolean estateIsCalm() {
+        return true;
+    }
+
+    @Override
+    public void lost(long doubtful) {}
+
+    @Override
+    public void leadChanged() {}
+
+    @Override
+    public void historyReplaced() {}
+
+    @Override
+    public void entryWanted() {}
+}
