@@ -1,6 +1,6 @@
 # KN48. A steady poller can lose its turn in any pause
 
-Status: open
+Status: fixed
 
 A caller polls a waiting query in runs of requests that last longer than the pauses between them. Room that comes late in any pause can go to a later query.
 
@@ -8,6 +8,8 @@ A caller polls a waiting query in runs of requests that last longer than the pau
 
 **Cause.** `Attendance` lets the remembered pause fade while the caller polls. It is the rest of [NEW77](bug-NEW77-poll-of-three-requests.md).
 
-**Right.** A steady poller can miss a turn only in its first pause. No fix was tried.
+**Fix.** A pause begins to fade only once the caller has gone on for as long as it had before that pause. Never fading would have failed `oneLongPauseIsForgottenOnceTheCallerPollsFast`.
 
-**Expected failure.** `PausingCallersTest.aSteadyPollerWhosePollsOutlastItsPausesKeepsItsTurn` reproduces it in virtual time. It was not run on real processes.
+**Cost.** A caller that dies after a pause is expected back for longer, though never beyond its lease.
+
+**Test.** `PausingCallersTest.aSteadyPollerWhosePollsOutlastItsPausesKeepsItsTurn`.

@@ -1,6 +1,6 @@
 # LE6. Beside held room, the quote of a query that may wait is wrong
 
-Status: open
+Status: fixed
 
 Room is held for a large waiter of value 1. The quote of a query of value 5 with `max_wait_s` is `no_capacity`, and the query is admitted 0.1 s later.
 
@@ -8,6 +8,6 @@ Room is held for a large waiter of value 1. The quote of a query of value 5 with
 
 **Cause.** `QueryHandler` sets a quote's wait to 0, and `Holds` lends that room only to queries that may wait. It is the rest of [AD16](bug-AD16-quote-beside-held-room.md).
 
-**Right.** The quote and the decision agree. No fix was tried.
+**Fix.** A quote keeps its query's place in the line, and only never waits.
 
-**Expected failure.** `testing/bugs/run --scripts LE6` shows it.
+**Test.** `WaitingTest.theQuoteOfAQueryThatMayWaitHasItsPlaceBesideHeldRoom`.

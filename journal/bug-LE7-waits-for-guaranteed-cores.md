@@ -1,6 +1,6 @@
 # LE7. A query waits, to save money, for another tenant's guaranteed cores
 
-Status: open
+Status: fixed
 
 80 of a site's 100 cores are guaranteed to a tenant that runs there for 20 s. Another tenant's query of 50 cores has its data there, and may wait. It waits the 20 s, and then goes to a second site that was idle all along.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `CheaperLater` plans on an idle estate without its guarantees.
 
-**Right.** It goes to the second site at once. No fix was tried.
+**Fix.** That plan leaves out what is guaranteed to others. The same mistake was in the forecast: a query that ends within another's guarantee frees the site, but not the shared pool. The wait is now forecast for both.
 
-**Expected failure.** `testing/bugs/run --scripts LE7` shows it.
+**Test.** `WaitingTest.noQueryWaitsToSaveMoneyForAnothersGuarantee`.

@@ -1,6 +1,6 @@
 # W19. With 10,000 waiting tenants, a freed site stays four fifths idle
 
-Status: open
+Status: fixed
 
 50,000 queries of 10,000 tenants wait for a site, which is freed. 165 are admitted a second, against 720 with 20 tenants, and the site stays a fifth full. That is one run of 0.3.0, on a busy machine.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `RankedQueue.first` scans all the tenants.
 
-**Right.** The site fills about as fast as with few tenants. No fix was tried.
+**Fix.** The tenants' first queries play a tournament. An offer grows in a straight line with the rounds, so each match knows when its loser could catch up. It is played again only then, or when a tenant below it changes. The order is the same as before.
 
-**Expected failure.** `testing/bugs/run --scripts W19`. That script has not yet been seen to show it in its present form.
+**What lost.** A shortlist of the best tenants, renewed now and then, is simpler, but would pass over a tenant whose running work has just ended.
+
+**Test.** `RankedQueueTest` holds the order against a full scan in random runs, and counts the offers that a turn weighs among 10,000 tenants.

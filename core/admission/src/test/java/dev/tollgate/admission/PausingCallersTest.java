@@ -14,6 +14,8 @@ import dev.tollgate.pricing.LearnedPricing;
 import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each query needs the whole site, and the caller of the one that waits is not always asking. */
 class PausingCallersTest {
@@ -22,19 +24,19 @@ class PausingCallersTest {
     private final Query whole =
             Query.of("running", 60, List.of(Input.of(List.of("a"), 0, 100))).withMaxWaitS(600);
 
-    /** It polls each second for 60 s, and then pauses for 30 s. The room comes late in its third pause. */
-    @Test
-    @KnownBug("KN48")
-    void aSteadyPollerWhosePollsOutlastItsPausesKeepsItsTurn() {
-        cell.submit(1, whole, 265);
+    /** It polls each second for 60 s, and then pauses for 30 s. The room comes late in that pause. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 6})
+    void aSteadyPollerWhosePollsOutlastItsPausesKeepsItsTurn(int pause) {
+        cell.submit(1, whole, 90 * pause - 5);
         ask(2, new Request.Submit(whole.withId("steady").withLeaseS(60), 0));
         cell.submit(3, whole.withId("later"), 1000);
-        for (int atS = 3; atS < 275; atS++) {
+        for (int atS = 3; atS < 90 * pause + 5; atS++) {
             if (atS % 90 <= 60) {
                 ask(atS, new Request.Get("steady"));
             }
         }
-        cell.runUntil(276);
+        cell.runUntil(90 * pause + 6);
 
         assertThat(cell.results.get("asked").outcome()).isEqualTo("admit");
     }

@@ -70,6 +70,38 @@ class WaitingTest {
     }
 
     @Test
+    void theQuoteOfAQueryThatMayWaitHasItsPlaceBesideHeldRoom() {
+        submit(0, query("half", "x", 50, 40));
+        submit(1, query("large", "large", 80, 60).withMaxWaitS(60));
+        Query valued = query("valued", "x", 40, 60).withValue(5);
+        List<Answer> quotes = new ArrayList<>();
+        for (Query quoted : List.of(valued, valued.withMaxWaitS(60))) {
+            cell.at(30, () -> cell.leader.request(new Request.Quote(quoted), quotes::add, cell.now()));
+        }
+        submit(31, valued.withMaxWaitS(60));
+        cell.runUntil(35);
+
+        assertThat(quotes)
+                .map(quote -> ((Answer.Quoted) quote).decision() instanceof Decision.Admission)
+                .containsExactly(false, true);
+        assertThat(startOf("valued")).isLessThan(32);
+    }
+
+    /** Its data is at a. What ends there soon is in another's guarantee, so it could only wait in vain. */
+    @ParameterizedTest
+    @CsvSource({"100, 1", "140, 50"})
+    void noQueryWaitsToSaveMoneyForAnothersGuarantee(int cores, int sharedInUse) {
+        cell = cell(cores, guarantee("owner", 80));
+        submit(0, query("owner", "owner", 75, 20));
+        submit(0, query("long", "y", sharedInUse, 1000).withValue(1e6));
+        Input movable = new Input("", List.of("a"), 20, 50, 0, true, null, null);
+        submit(1, Query.of("q", 60, List.of(movable)).withMaxWaitS(60));
+        cell.runUntil(70);
+
+        assertThat(startOf("q")).isLessThan(2);
+    }
+
+    @Test
     void heldRoomLeavesAGuaranteeToItsOwner() {
         cell = cell(120, guarantee("owner", 20));
         submit(0, query("half", "x", 50, 100));

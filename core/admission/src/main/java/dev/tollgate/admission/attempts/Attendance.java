@@ -14,7 +14,8 @@ public final class Attendance {
     private static final long AFTER_HANGING_UP = Timeline.SECOND;
 
     private final long leaseLength;
-    private long askedAt;
+    private long firstAskedAt = Timeline.NEVER;
+    private long fadesFrom;
     private long leftAt = Timeline.NEVER;
     private long usualPause;
     private long expectedBy = Timeline.NEVER;
@@ -24,13 +25,17 @@ public final class Attendance {
     }
 
     /**
-     * A pause fades with time, since a poll may be any number of requests. Half of it outlasts a poll as long as itself, or
-     * one request of any length, and {@link #left} allows twice what remains.
+     * A poll may be any number of requests. So a pause is kept whole until the caller has asked for as long again as before it,
+     * and then fades by half of the time that passes. Half of it outlasts one request of any length, and {@link #left} allows
+     * twice what remains.
      */
     public void asked(long now) {
-        long faded = usualPause - Math.min(now - askedAt, usualPause) / 2;
-        usualPause = Math.max(faded, leftAt == Timeline.NEVER ? 0 : now - leftAt);
-        askedAt = now;
+        firstAskedAt = Math.min(firstAskedAt, now);
+        long pause = leftAt == Timeline.NEVER ? 0 : now - leftAt;
+        long faded = usualPause - Math.min(Math.max(0, now - fadesFrom), usualPause) / 2;
+        boolean isUsual = pause > 0 && 2 * pause >= faded;
+        fadesFrom = Math.max(fadesFrom, isUsual ? now + leftAt - firstAskedAt : now);
+        usualPause = Math.max(faded, pause);
         leftAt = Timeline.NEVER;
         expectedBy = Timeline.NEVER;
     }

@@ -3,6 +3,8 @@ package dev.tollgate.admission.state;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
 
@@ -74,5 +76,19 @@ public interface Room extends AvailableCapacity {
     @Override
     default boolean reachable(int resource) {
         return get(resource).reachable();
+    }
+
+    /** The part of the resource that this tenant can never have. */
+    default long guaranteedToOthers(int resource, TenantLimit tenant) {
+        List<ResourceState> pools = poolsOf(get(resource));
+        if (pools.isEmpty()) {
+            return 0;
+        }
+        Resource site = get(resource).resource();
+        long own = Math.round(tenant.guaranteedCores().getOrDefault(site.name(), 0.0) * 1e3);
+        long guaranteed = site.capacity() > 0
+                ? site.capacity() - pools.get(0).resource().capacity()
+                : pools.stream().mapToLong(pool -> pool.resource().capacity()).sum();
+        return Math.max(0, guaranteed - own);
     }
 }

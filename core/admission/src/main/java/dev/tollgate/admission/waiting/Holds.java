@@ -264,7 +264,7 @@ final class Holds {
             return true;
         }
         // A hold is no way to jump the line, but those of no higher value cannot pass it for ever.
-        return attempt.mayWait()
+        return attempt.hasPlaceInLine()
                 && (attempt.value > holder.value
                         || (attempt.query.cores() <= hold.passingCores && order.goesBefore(attempt, holder)));
     }

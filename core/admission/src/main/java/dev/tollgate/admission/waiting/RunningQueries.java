@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
@@ -113,12 +114,16 @@ final class RunningQueries {
         }
     }
 
-    void remove(String id) {
+    /** Returns its tenant, or null if it did not run. */
+    @Nullable
+    String remove(String id) {
         Running query = byId.remove(id);
-        if (query != null) {
-            query.ended = true;
-            count(query, -1);
+        if (query == null) {
+            return null;
         }
+        query.ended = true;
+        count(query, -1);
+        return query.tenant;
     }
 
     private void count(Running query, int sign) {

@@ -60,7 +60,7 @@ public final class WaitingRoom {
         this.onTimeUp = onTimeUp;
         running = new RunningQueries(states, time);
         context.leases().all().forEach(running::inherit);
-        order = new FairOrder(running);
+        order = new FairOrder(running::workWith);
         holds = new Holds(states, time, running, order);
         borrowersHolds = new BorrowersHolds(time, holds);
         cheaperLater = new CheaperLater(context, running);
@@ -182,6 +182,7 @@ public final class WaitingRoom {
         holds.giveBack(attempt);
         holds.booked(attempt, claims);
         running.add(attempt, claims);
+        order.offersChanged(attempt.query.tenant());
         if (attempt.waits > 0) {
             order.hadTurn(attempt);
         }
@@ -189,7 +190,10 @@ public final class WaitingRoom {
 
     /** Its booking or its lease has ended. */
     public void released(String id) {
-        running.remove(id);
+        String tenant = running.remove(id);
+        if (tenant != null) {
+            order.offersChanged(tenant);
+        }
     }
 
     public void rejected(Attempt attempt, Decision.Rejection refusal) {
