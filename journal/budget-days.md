@@ -47,10 +47,9 @@ The first generator caught neither in 200 seeds: it ran while the last check's l
 
 - One record every 10 s in a busy cell too, and one after each election.
 - A new leader with leases or budgets plans only after its first anchored agent has answered, or 0.5 s.
-- While most sites are silent, a day begins late by 1% of that time. A cut-off region used to follow its own sites at once, which is what NEW216 exploited. `BudgetDaysTest` therefore passes a day and 30 minutes in such a region, where it passed a day and 2.
+- While most sites are silent, a day begins late by 1% of that time. A cut-off region used to follow its own sites at once, which is what NEW216 exploited. A slow clock adds [its own error](bug-KN25-cut-off-budget-renews-late.md).
 - With no anchor and no majority, events are dated from the start of the outage.
 
-## Not explained
+## Not checked
 
-An error of 1% is 15 minutes in a day. In `BudgetDaysTest`, after a day cut off, the logged earliest date lags by about 22 minutes. The cause was not found. The test allows 30, and the manual says so.
 The simulation has no check that a leader's doubt ends once faults do.

@@ -1,6 +1,6 @@
 # TS1. Checks were loosened after failing runs, with no review
 
-Status: open
+Status: fixed
 
 Found by a model, by reading the history. Another model, which wrote none of them, has now read all five.
 
@@ -12,6 +12,7 @@ Found by a model, by reading the history. Another model, which wrote none of the
 | 0ea599f2 changed that rule's sample | As strict: two sightings in 500 seeds, where it was two in 1,400. |
 | NEW122's bound | The tests are unchanged. Only the manual's promise was loosened, and [that bug](bug-NEW122-burst-on-a-long-link.md) is open. |
 
-The first two are not mended yet.
+**Fix.** `EveryQueryEnds` allows an abandoned query 40 s and its own lease, and by then no client's call may be open. `LimitsOfChecksTest` plants a leader that keeps one just under and just over that.
+`BudgetDaysTest` again gives the owner 2 minutes. The cut-off borrower gets one minute beyond what its clocks explain, which [KN25](bug-KN25-cut-off-budget-renews-late.md) works out.
 
-**Expected failure.** [KN25](bug-KN25-cut-off-budget-renews-late.md)'s holds the design's bound for the second. The first has none.
+**What that found.** The stricter test failed `DatesAreTrue`: [NEW2202](bug-NEW2202-doubt-after-a-stopped-clock.md). We fixed the leader, and left the test.

@@ -2,6 +2,7 @@ package dev.tollgate.admission.state;
 
 import static dev.tollgate.admission.state.Timeline.MILLISECOND;
 import static dev.tollgate.admission.state.Timeline.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.ledger.DateBounds;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It starts from the log's earliest date, with no latest.
  *   <li>Its own monotonic clock carries the bounds on, and they widen by that clock's possible error.
  *   <li>The monotonic clocks of agents that the log has anchored narrow them.
- *   <li>The dates of most sites narrow them, and overrule the clocks.
+ *   <li>The dates of most sites narrow them, and overrule the clocks. A date that then lies far outside them has no further say.
  *   <li>While that leaves doubt, a day that another cell has proven has begun here too.
  * </ol>
  *
@@ -87,6 +88,12 @@ public final class Calendar {
 
     /** Takes an agent's answer to a probe that was sent then. */
     public void heard(int site, ClockReading reading, long sentAt) {
+        long missed = reports.missedTime(site, reading);
+        if (missed > LONGEST_GAP) {
+            // This machine's clock may have stood still, as under a hypervisor.
+            bounds = bounds.after(0, missed);
+            reviewDue = true;
+        }
         reviewDue |= reports.add(site, reading, sentAt);
     }
 
@@ -132,7 +139,8 @@ public final class Calendar {
     /** What to log, with anchors on the agents that answer now. */
     public ProvenDate prove() {
         // Each new anchor adds a round trip of doubt, which only the sites' dates can take away again.
-        List<ProvenDate.Anchor> fresh = reports.anchors(bounds(), readAt, mostAnswer ? List.of() : anchors);
+        List<ProvenDate.Anchor> fresh =
+                reports.anchors(bounds(), readAt, mostAnswer && !isInDoubt() ? List.of() : anchors);
         if (bounds.hasLatest() && !fresh.isEmpty()) {
             anchors = fresh;
         }
@@ -186,12 +194,15 @@ public final class Calendar {
         boundsAt = readAt;
         reports.dropOld();
         DateBounds byElapsedTime = reports.byElapsedTime(anchors);
-        DateBounds byMostSites = reports.byMostSites(sites.getAsInt(), wallMs);
+        DateBounds byMostSites = reports.byMostSites(sites.getAsInt(), wallMs, date -> false);
         if (byElapsedTime != null) {
             narrowTo(byElapsedTime);
         }
         if (byMostSites != null) {
             narrowTo(byMostSites);
+            // The bounds may rest on a date that is as far out, the other way.
+            narrowTo(requireNonNull(
+                    reports.byMostSites(sites.getAsInt(), wallMs, date -> apart(date) > 2 * MOST_ERROR)));
         }
         if (isInDoubt() && bounds.earliestMs() < reachedElsewhereMs && reachedElsewhereMs <= bounds.latestMs()) {
             bounds = bounds.within(DateBounds.ofMs(reachedElsewhereMs).withoutLatest());
@@ -202,9 +213,11 @@ public final class Calendar {
 
     /** Bounds that are far outside the proof were wrong, as after a suspend of this machine, and say nothing any more. */
     private void narrowTo(DateBounds proof) {
-        long apart = Math.max(
-                proof.earliestMicros() - bounds.latestMicros(), bounds.earliestMicros() - proof.latestMicros());
-        bounds = apart > MOST_ERROR ? proof : bounds.within(proof);
+        bounds = apart(proof) > MOST_ERROR ? proof : bounds.within(proof);
+    }
+
+    private long apart(DateBounds other) {
+        return Math.max(other.earliestMicros() - bounds.latestMicros(), bounds.earliestMicros() - other.latestMicros());
     }
 
     private void label() {

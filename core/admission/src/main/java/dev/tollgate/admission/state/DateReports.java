@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ final class DateReports {
         this.time = time;
     }
 
+    /** How much more the site's agent has counted since its last report than this machine can have. Call it before {@link #add}. */
+    long missedTime(int site, ClockReading reading) {
+        Report last = bySite.get(site);
+        return last == null || last.reading.clock() != reading.clock()
+                ? 0
+                : reading.micros() - last.reading.micros() - (time.now() - last.sentAt);
+    }
+
     /** Returns whether it is the site's first. */
     boolean add(int site, ClockReading reading, long sentAt) {
         return bySite.put(site, new Report(reading, sentAt, time.now())) == null;
@@ -51,9 +60,10 @@ final class DateReports {
      * date is right, so this holds however wrong the others are. Null while most are silent.
      *
      * @param ownMs this machine's date. In an estate of one site it is a second report, so that no one clock moves the date.
+     * @param isWrong each date that is known to be wrong leaves one fewer that may be wrong among the rest
      */
     @Nullable
-    DateBounds byMostSites(int sites, long ownMs) {
+    DateBounds byMostSites(int sites, long ownMs, Predicate<DateBounds> isWrong) {
         List<DateBounds> dates = new ArrayList<>();
         for (Report report : bySite.values()) {
             Long dateMs = report.reading.dateMs();
@@ -67,6 +77,11 @@ final class DateReports {
         int most = Math.max(2, Math.max(sites, dates.size()) / 2 + 1);
         if (dates.size() < most) {
             return null;
+        }
+        int wrong = (int) dates.stream().filter(isWrong).count();
+        if (wrong < most) {
+            dates.removeIf(isWrong);
+            most -= wrong;
         }
         long[] earliest =
                 dates.stream().mapToLong(DateBounds::earliestMicros).sorted().toArray();

@@ -44,7 +44,7 @@ class CalendarTest {
     @CsvSource(delimiter = '|', textBlock = """
             all agree after an outage                | 2 | -72 | 0  | 0 0         | 0   | false
             one site of two is ahead after it        | 2 | -72 | 48 | 48 0        | 0   | true
-            or behind the log                        | 2 | -5  | 0  | 0 -48       | -5  | true
+            one that is behind the log is wrong      | 2 | -5  | 0  | 0 -48       | 0   | false
             one site alone does not move the log     | 2 | -5  | 48 | 48          | -5  | true
             nor does this machine alone              | 2 | 0   | 48 |             | 0   | true
             the two nearest sites are wrong          | 5 | -72 | 48 | 48 48 0 0 0 | 0   | false

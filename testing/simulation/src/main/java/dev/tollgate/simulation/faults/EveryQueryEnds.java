@@ -53,7 +53,7 @@ final class EveryQueryEnds {
             if (!calls.open().isEmpty() && scheduler.now() > calmAt + TO_SETTLE) {
                 throw new Violation(this, "still open: " + calls.open().get(0));
             }
-            if (anyOwedADecision() && scheduler.now() > calmAt + TO_SETTLE) {
+            if (scheduler.now() > calmAt + TO_SETTLE && anyOwedADecision(scheduler.now() - calmAt - TO_SETTLE)) {
                 throw new Violation(this, "a query was never decided");
             }
             if (scheduler.now() > calmAt + TO_DRAIN) {
@@ -70,11 +70,14 @@ final class EveryQueryEnds {
                 .anyMatch(leader -> leader.peek().waiting() > 0);
     }
 
-    /** One that fits after its client has left is kept for its lease's length, so it has as long to go as a lease. */
-    private boolean anyOwedADecision() {
+    /** One that fits after its client has left is kept for its own lease's length, so it may be that much later. No call is open by then. */
+    private boolean anyOwedADecision(long overdue) {
         return world.groups().stream()
                 .flatMap(group -> group.running().stream())
-                .anyMatch(leader -> leader.peek().waiting() > leader.unclaimedQueries());
+                .anyMatch(leader -> leader.peek().waiting()
+                        > leader.unclaimedQueries().stream()
+                                .filter(query -> overdue <= Scheduler.micros(query.leaseS()))
+                                .count());
     }
 
     private Optional<String> unfinished() {

@@ -61,13 +61,14 @@ class BudgetDaysTest {
         regions.cutOff(borrower);
         regions.stage.runFor(120);
         assertThat(spends(owner, 0.3)).isFalse();
-        for (int day = 0; day < 2; day++) {
-            // The borrower hears too few sites, and monotonic clocks prove a day over only some minutes after its end.
-            regions.stage.world.moveDateOn(Duration.ofDays(1).plusMinutes(30));
-            regions.stage.runFor(15);
+        for (int day = 1; day <= 2; day++) {
+            moveTo(Duration.ofDays(day).plusMinutes(2));
+            assertThat(spends(owner, 0.89)).isTrue();
+            // The borrower hears too few sites. Its slowest agent's clock loses 0.5%, and is trusted only to a further
+            // 1%.
+            moveTo(Duration.ofSeconds(Math.round(day * 86_400 / 0.995 / 0.99)).plusMinutes(1));
             assertThat(spends(borrower, 0.11)).isFalse();
             assertThat(spends(borrower, 0.09)).isTrue();
-            assertThat(spends(owner, 0.89)).isTrue();
         }
         regions.stage.world.network().heal();
         regions.passADay();
@@ -109,6 +110,11 @@ class BudgetDaysTest {
         regions.stage.world.group(owner).elect(1, 0);
         regions.stage.runFor(1);
         assertThat(spends(owner, 0.9)).isFalse();
+    }
+
+    private void moveTo(Duration date) {
+        regions.stage.world.moveDateOn(date.minusMillis(regions.stage.world.wallMs()));
+        regions.stage.runFor(15);
     }
 
     private void moveToBeforeMidnight(int seconds) {

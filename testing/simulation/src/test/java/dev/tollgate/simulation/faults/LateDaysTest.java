@@ -21,9 +21,14 @@ import org.junit.jupiter.api.Test;
 class LateDaysTest {
     /** Monotonic clocks are trusted to 1%, which is under 15 minutes a day. */
     @Test
-    @KnownBug("KN25")
     void aCutOffRegionsBudgetRenewsWithinOnePercentOfADay() {
         Regions regions = new Regions(Regions.withDailyBudget("default", 1));
+        regions.stage.world.setSlowAgentRate(1);
+        for (int site = 0; site < regions.estate().siteCount(); site++) {
+            regions.stage.world.setSiteDown(site, true);
+            regions.stage.world.setSiteDown(site, false);
+        }
+        regions.stage.runFor(30);
         int borrower = (regions.ownerOf("usd-day:default") + 1) % 3;
         regions.complete(regions.admit(regions.costing(borrower, 0.8)));
         regions.cutOff(borrower);
@@ -36,7 +41,6 @@ class LateDaysTest {
     }
 
     @Test
-    @KnownBug("KN26")
     void withTwoSitesOneWrongDateDoesNotMakeTheDayLate() {
         Stage stage = new Stage(
                 new Topology(

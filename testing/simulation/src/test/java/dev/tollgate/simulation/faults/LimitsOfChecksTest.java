@@ -22,6 +22,7 @@ import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.Watchers;
 import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.ThreeContinents;
 import dev.tollgate.simulation.invariants.DatesAreTrue;
 import dev.tollgate.simulation.invariants.Invariant;
 import dev.tollgate.simulation.invariants.LoansAgree;
@@ -82,6 +83,12 @@ class LimitsOfChecksTest {
     void aQueryThatIsNotDecidedWithinFortySeconds() {
         keepAQueryWaitingFor(36);
         assertCaught(EveryQueryEnds.class, () -> keepAQueryWaitingFor(44));
+    }
+
+    @Test
+    void anAbandonedQueryThatIsKeptForOverFortySecondsAndItsLease() {
+        keepAnAbandonedQueryFor(57);
+        assertCaught(EveryQueryEnds.class, () -> keepAnAbandonedQueryFor(63));
     }
 
     @Test
@@ -195,6 +202,19 @@ class LimitsOfChecksTest {
         stage.runFor(2);
         Query waiting = RandomQueries.pinned("q@na0", "na0", 1).withMaxWaitS(seconds);
         stage.world.ask(0, 0, new Request.Submit(waiting, 1), answer -> {});
+        new EveryQueryEnds(stage.world, stage.calls).await();
+    }
+
+    /** It may wait for 12 s, and is then kept for its lease of 20 s. A leader whose clock is slow stretches both. */
+    private static void keepAnAbandonedQueryFor(double seconds) {
+        Stage stage = new Stage(ThreeContinents.TOPOLOGY, 1, 1, EveryQueryEnds.class);
+        stage.world.setClockRates(() -> 32 / seconds);
+        stage.world.group(0).elect(1, 0);
+        stage.runFor(5);
+        stage.submit(RandomQueries.pinned("full@na0", "na0", 320).withValue(1e9).withLeaseS(9));
+        stage.runFor(2);
+        Query left = RandomQueries.pinned("q@na0", "na0", 1).withMaxWaitS(12).withLeaseS(20);
+        stage.world.ask(0, 0, new Request.Submit(left, 1), answer -> {});
         new EveryQueryEnds(stage.world, stage.calls).await();
     }
 

@@ -1,0 +1,9 @@
+# NEW2201. A query is called `over_budget` on a day that may have ended
+
+Status: open
+
+Found by a model, as what the fix of [KN26](bug-KN26-two-sites-late-day.md) leaves.
+
+A cell cannot prove that midnight has passed, so yesterday's bills still count. It must refuse, but `over_budget` may be untrue.
+
+**Cause.** The refusal does not look at the bounds on the date.
