@@ -11,3 +11,5 @@ Room is held for a large waiter of value 1. The quote of a query of value 5 with
 **Fix.** A quote keeps its query's place in the line, and only never waits.
 
 **Test.** `WaitingTest.theQuoteOfAQueryThatMayWaitHasItsPlaceBesideHeldRoom`.
+
+**Run again.** The first case holds on real processes.

@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** That plan leaves out what is guaranteed to others. The same mistake was in the forecast: a query that ends within another's guarantee frees the site, but not the shared pool. The wait is now forecast for both.
 
 **Test.** `WaitingTest.noQueryWaitsToSaveMoneyForAnothersGuarantee`.
+
+**Run again.** The first case holds on real processes.

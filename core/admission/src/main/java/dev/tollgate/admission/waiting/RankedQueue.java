@@ -117,7 +117,7 @@ final class RankedQueue {
             winners[match] = one == null ? other : one;
             return;
         }
-        Attempt winner = order.goesBefore(other, one) ? other : one;
+        Attempt winner = order.goesBefore(one, other) ? one : other;
         winners[match] = winner;
         standsUntil[match] = Math.min(standsUntil[match], order.staysAheadUntil(winner, winner == one ? other : one));
     }

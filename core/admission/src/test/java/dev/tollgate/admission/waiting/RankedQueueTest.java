@@ -50,7 +50,7 @@ class RankedQueueTest {
                     one -> heads.merge(one.query.tenant(), one, BinaryOperator.minBy(FairOrder.WITHIN_A_TENANT)));
             assertThat(queue.first())
                     .isSameAs(heads.values().stream()
-                            .reduce((one, other) -> order.goesBefore(other, one) ? other : one)
+                            .reduce((one, other) -> order.goesBefore(one, other) ? one : other)
                             .orElse(null));
         }
     }
