@@ -1,6 +1,6 @@
 # Many tenants with quotas are answered more slowly than tenants without
 
-Status: open
+Status: impossible
 
 What is left is a difference in speed that no documented promise rules out: the first use of a whole quota waits for a recall, and a refusal at a quota waits half a second for news.
 
@@ -10,7 +10,7 @@ Found by a tester that was a model, on real processes. A thousand tenants at the
 
 **Fix.** Only in part. The walks are gone, and a removed tenant's resources are hidden, though they keep their indexes. The recalls remain, and a refusal at a quota now [waits for news](bug-J18-release-on-its-way.md) if another cell holds some of it.
 
-**Test.** `LateNewsTest.aTenantWithAQuotaIsFirstAnsweredAsQuicklyAsOneWithout` is expected to fail. It shows the recall, for one tenant. `CapacityViewTest.aLimitThatWasRemovedLeavesTheView` passes.
+**Test.** `LateNewsTest.aTenantsFirstQueryHasItsWholeQuotaAtAnyCellThoughItMayNotWait` passes. `CapacityViewTest.aLimitThatWasRemovedLeavesTheView` passes.
 
 **Run again,** with `testing/benchmarks/limits.py tenants`, three times each way on a quiet machine of 32 cores (AMD EPYC):
 
@@ -24,5 +24,7 @@ Nobody got 429 or 503, so the promises of a decision within 2 s and of fair shar
 
 On four cores of an overloaded machine, the first 1,000 took 4.2 s with limits and 2.2 s without, and only the unlimited tenants got any 429. In an earlier overloaded run, 45% of the first burst with limits got 429. The polite tenant was always admitted.
 
-**Why the rest cannot be fixed.** A cell can admit a whole quota without asking only if it holds all of it. At most one cell can, or the quota would not be exact. And the others must hold their standing shares, or the tenant would stop everywhere when that cell is lost.
-Without the wait for news, a query would be refused for good though the release of its quota had been acknowledged.
+**Why the rest cannot be fixed.** Let two cells each get a tenant's first query, of its whole quota, at the same moment. If each could admit without a message, both would, and the quota would be overbooked.
+So at all cells but one, such a query must wait for a round trip that a tenant without a quota does not need. The one cell cannot be spared either: the others must hold their standing shares, or the tenant would stop everywhere when it is lost.
+
+Nor can the query be refused at once instead. Its tenant uses nothing, so `over_quota` would be false. For the same reason, a refusal at a quota must wait for news of releases.

@@ -8,9 +8,9 @@ Found by a reading of the tests' history.
 
 **Cause.** A booking that ran out of time was always blamed on something that did not answer.
 
-**Fix.** One that lacks only loans from cells that answer gets a retryable `no_capacity`, which says so and moves no price (`Refusals.lateLoan`). With a `max_wait_s` it is admitted when the loan comes.
+**Fix.** One that lacks only loans from cells that answer gets a message which says so, and moves no price (`Refusals.lateLoan`). Its reason was `no_capacity` at first, which was false: see [KN31](bug-KN31-far-idle-room-called-full.md). With a `max_wait_s` it is admitted when the loan comes.
 
-**Test.** `LateNewsTest.aLoanThatMustFirstBeRecalledFromAfarIsNotCalledUnreachable`. `ScenariosTest.theyGrabItWhileLoansAreLateToo` has floors of 10% and 50%, in place of 0%.
+**Test.** `LateNewsTest.aLoanThatMustFirstBeRecalledFromAfarIsDecidedInTimeAndServesAQueryThatMayWait`. `ScenariosTest.theyGrabItWhileLoansAreLateToo` has floors of 10% and 50%, in place of 0%.
 
 **Run again.** Its first case was not run again on real processes.
 

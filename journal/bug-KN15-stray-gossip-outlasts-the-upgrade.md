@@ -8,6 +8,9 @@ A loan's counter that stray gossip raised under 0.3.0 stays raised. A sound cell
 
 **Cause.** Nothing tells the raised counter from a true return. It is the rest of [W1](bug-W1-stray-gossip.md).
 
-**Right.** The sound cell serves again, and the loan's two books are reconciled or their mismatch is reported. No fix was tried.
+**Right.** The sound cell serves again, and the loan's two books are reconciled or their mismatch is reported.
 
-**No expected failure.** It needs a cluster of 0.3.0 that stray gossip has hit. That was not tried.
+**Tried.** Only argued. A cell that was fenced after the stop may be the one that truly saw this log further along, and the living cells hear the same in both cases: `StoppedCellTest.aCellThatHasGoneBackStaysStoppedAfterTheOnlyCellThatKnewIsFenced` is the other one. So only an operator's word could lift that stop.
+By reading, a raised counter is overtaken once the borrower next returns all of that loan, since both ends take the higher total. That was not shown, and nothing reports the mismatch meanwhile.
+
+**Expected failure.** `StoppedCellTest.aSoundCellServesAgainThoughAnotherWasFencedAfterItsStop` shows the stop in the simulation. The counter has none.

@@ -1,6 +1,6 @@
 # NEW114. No room is held for a long query among another cell's short ones
 
-Status: open
+Status: fixed
 
 A large query waits at a site that is full of short queries of a cell which does not own it. If the large one runs for longer than it may wait, no room is held, and it is refused as `no_capacity`.
 
@@ -8,6 +8,10 @@ Found by a model's reading of the code, and shown in the simulation. It was not 
 
 **Cause.** Gossip does not say when a borrower's queries end. The owner takes them to be like its own there, or else like the one that asks, and so concludes that it could not start in time.
 
-**Tried.** Only argued. Borrowers could gossip their expected ends for each awaited resource. Holding on hope instead would idle a site for the whole of each such wait.
+**Fix.** While a query has waited long for a resource, its owner asks the borrowers. Each says once a second when its queries there end, and what they are worth (`Message.Ending`). Ends within a quarter of each other are summed, so the list stays short. The owner's forecast goes by those and its own.
 
-**Expected failure.** `LineAcrossLeadersTest.evenIfItRunsForLongerThanItMayWait`.
+**Weighed.** Holding on hope would idle a site for the whole of each such wait.
+
+**Test.** `LineAcrossLeadersTest.roomIsHeldAmongAnotherCellsSmallOnesForAQueryThatRunsForLongerThanItMayWait`, and `noRoomIsHeldBesideABorrowersQueryThatEndsTooLate`.
+
+**Cost.** The hold begins one plan later, since the first only asks.

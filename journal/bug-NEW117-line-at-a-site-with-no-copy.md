@@ -1,6 +1,6 @@
 # NEW117. Room at a site with no copy passes over the first in line
 
-Status: open
+Status: fixed
 
 It is the rest of [AD5](bug-AD5-line-passed-over.md), found by a model's reading of that fix, and shown in a test of the leader. It was not run on real processes.
 
@@ -8,6 +8,8 @@ Every site is full, and cores fall free at one to which the first query could se
 
 **Cause.** A query stands in the lines that its refusal names, and in those of its inputs' copies.
 
-**Tried.** Only argued. It could stand in the line of every full site. But an offer ends after four failed plans, so queries whose data cannot get there would use it up, and those that can run there would be passed over in turn.
+**Fix.** It also stands in a second line at each other full site where it may run, within the 32 lines that a query has. Room is offered to both lines in one order, and each has its own four vain plans. So queries whose data cannot get there use up only their own line's offer.
 
-**Expected failure.** `TenantLimitsTest.soDoesRoomAtASiteWithNoCopy`.
+**Test.** `TenantLimitsTest.roomAtASiteWithNoCopyGoesToTheFirstInLine`.
+
+**Cost.** Up to four more plans for a release.

@@ -6,6 +6,6 @@ Found by a tester that was a model, on real processes. A full site ran 80 cores 
 
 **Cause.** A fix for [NEW113](bug-NEW113-held-room-between-cells.md) reported what the hold lacked as in use by others. The borrower's sum was then over the capacity, so taking the old query out freed nothing.
 
-**Fix.** That change is undone, and NEW113 is open again.
+**Fix.** That change was undone, and NEW113 was later fixed in another way.
 
 **Test.** `LineAcrossLeadersTest.aQueryIsReplacedAtItsOwnSizeWhileRoomIsHeld`.

@@ -6,6 +6,6 @@ Found by a tester that was a model, on real processes. The owner ran 55 of 100 c
 
 **Cause.** A fix for [NEW113](bug-NEW113-held-room-between-cells.md) left the hold to the owner whenever others used more than the borrower. The owner judged by its own long query and declined, though the borrower's own ends were enough.
 
-**Fix.** That change is undone, and NEW113 is open again.
+**Fix.** That change was undone, and NEW113 was later fixed in another way.
 
 **Test.** `LineAcrossLeadersTest.aBorrowerHoldsRoomAmongItsOwnQueriesBesideALongOneOfTheOwner`.

@@ -31,7 +31,16 @@ import org.junit.jupiter.api.Test;
 /** Orders of events that once broke a promise. The leader is that of cell 1 of 4, and cell n owns only site sn. */
 class LateInputsTest implements Outbox {
     private static final Message.Status STATUS = new Message.Status(
-            new Lineage(List.of(), new Lineage.Mark(1, 0, 0)), 0, null, new long[0], new long[0], null, null, null, 4);
+            new Lineage(List.of(), new Lineage.Mark(1, 0, 0)),
+            0,
+            null,
+            new long[0],
+            new long[0],
+            null,
+            null,
+            null,
+            4,
+            null);
 
     private static final Topology TOPOLOGY = topology(1);
     private static final ClusterConfig FIRST = ClusterConfig.found(TOPOLOGY, CellLayout.of(TOPOLOGY, 4, 3));
@@ -171,8 +180,10 @@ class LateInputsTest implements Outbox {
         long[] lent = {0, 5000};
         Message.Grant grant =
                 new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of(), null), 0, 0, null);
-        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null, null);
-        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null, null, null, null);
+        Message.Offer offer =
+                new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null, null, null, null, null);
+        Message.Demand demand =
+                new Message.Demand(new long[1], new long[1], new boolean[1], null, null, null, null, null, null);
         leader.receive(
                 new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], STATUS),
                 now);
@@ -331,9 +342,19 @@ class LateInputsTest implements Outbox {
         TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of(), null);
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
         Message.Offer offer = new Message.Offer(
-                new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null, null);
-        Message.Demand demand =
-                new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null, null, null, null);
+                new long[] {lent},
+                new long[] {used},
+                new long[] {lent},
+                null,
+                null,
+                grant,
+                null,
+                null,
+                null,
+                null,
+                null);
+        Message.Demand demand = new Message.Demand(
+                new long[] {returned}, new long[1], new boolean[1], null, null, null, null, null, null);
         long version = config == null ? 1 : config.version();
         leader.receive(
                 new Message.Gossip(cell, 1, ++now, version, config, fenced, offer, demand, new double[0], STATUS), now);

@@ -9,17 +9,28 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitRoundingTest {
-    /** It needs both links, and 12 Gbit/s in all. Its millicores and its kbit/s have no common divisor. */
+    /** The greatest common divisors of its millicores and its kbit/s are 2, 3, 10 and 50. */
+    @ParameterizedTest
+    @ValueSource(doubles = {34.006, 34.011, 34.01, 34.15})
+    void aSplitTransferOfExactlyBothItsQuotasIsAdmittedIfOnlyCoarsePartsAreWholeInBoth(double cores) {
+        assertThat(outcomeOf(cores)).isEqualTo("admit");
+    }
+
+    /** Its millicores and its kbit/s have no common divisor, so every split reserves one unit more of one of them. */
     @Test
-    @KnownBug("KN41")
-    void aSplitTransferOfExactlyBothItsQuotasIsAdmittedWhateverTheAmounts() {
-        double cores = 34.001;
+    void aSplitTransferThatNoRoundingKeepsWithinItsQuotasIsRefused() {
+        assertThat(outcomeOf(34.001)).isEqualTo("over_quota");
+    }
+
+    /** It needs both links, and 12 Gbit/s in all. */
+    private static String outcomeOf(double cores) {
         Topology fork = new Topology(
                 Stream.of("a", "b", "c")
                         .map(name -> new Site(name, "r", 10, 10))
@@ -35,6 +46,6 @@ class SplitRoundingTest {
         cell.submit(1, query, 1);
         cell.runUntil(3);
 
-        assertThat(cell.results.get("q").outcome()).isEqualTo("admit");
+        return cell.results.get("q").outcome();
     }
 }

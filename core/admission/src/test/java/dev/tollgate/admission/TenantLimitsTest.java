@@ -12,7 +12,6 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -250,8 +249,7 @@ class TenantLimitsTest {
     }
 
     @Test
-    @KnownBug("NEW117")
-    void soDoesRoomAtASiteWithNoCopy() {
+    void roomAtASiteWithNoCopyGoesToTheFirstInLine() {
         start();
         for (String site : List.of("a", "b")) {
             cell.submit(1, at(site, query("most-" + site, "other", 0, 90)).withValue(1e6), FOREVER);

@@ -103,6 +103,11 @@ final class Accounts {
         return estate;
     }
 
+    boolean borrowsAny(Claims claims) {
+        return Arrays.stream(claims.resources())
+                .anyMatch(index -> estate.resource(index).owner() != cell);
+    }
+
     boolean shutOut() {
         return fenced(cell);
     }

@@ -56,6 +56,11 @@ public record Custody(
                 : null;
     }
 
+    /** Whether nothing is in use under that closed index any more. */
+    public boolean isDrained(int closed) {
+        return closings.stream().anyMatch(closing -> closing.drained && closing.move.from() == closed);
+    }
+
     public long withheld(int resource) {
         return resource < withheld.length ? withheld[resource] : 0;
     }

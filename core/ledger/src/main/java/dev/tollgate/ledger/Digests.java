@@ -70,7 +70,8 @@ final class Digests {
                 ofAmounts(terms.granted(), term -> of(term.atMs(), term.lapses(), term.lapsedToMs())),
                 ofAmounts(terms.lapsesHeard(), lapses -> lapses),
                 ofAmounts(terms.shares(), share -> of(share.open(), share.claimed())),
-                ofAmounts(terms.heirs(), heir -> heir + 1L));
+                ofAmounts(terms.heirs(), heir -> heir + 1L)
+                        + ofAmounts(terms.signers(), signer -> of(signer.cell(), signer.longestS())));
     }
 
     /** Without the query and the decision, which are the log's own bytes. */

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.KeepLoan.class, name = "keep_loan"),
     @JsonSubTypes.Type(value = Entry.PassOn.class, name = "pass_on"),
     @JsonSubTypes.Type(value = Entry.Cosign.class, name = "cosign"),
+    @JsonSubTypes.Type(value = Entry.SignOver.class, name = "sign_over"),
     @JsonSubTypes.Type(value = Entry.DayBegun.class, name = "day_begun"),
     @JsonSubTypes.Type(value = Entry.DateProven.class, name = "date_proven"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
@@ -137,6 +138,14 @@ public sealed interface Entry {
 
     /** What this cell holds under those closed indexes rests on the heir's terms too from now on. It is of feature level 2. */
     record Cosign(List<Integer> resources, int heir) implements Entry {}
+
+    /**
+     * What this cell holds under those closed indexes rests on their present owners' terms alone from now on. Under that
+     * version, each former owner has granted a term whose lapse frees none of it. It is of feature level 4.
+     *
+     * @param longestS by closed index, see {@link Terms.Signer}
+     */
+    record SignOver(long version, Map<Integer, Long> longestS) implements Entry {}
 
     /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
     record WriteOff(int borrower) implements Entry {}

@@ -1,8 +1,15 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.Event;
+import java.time.Instant;
+import java.util.Optional;
 
 /** Where the ledger keeps its events for ever. {@link #find} follows from the admit, reject and release events. */
 public interface History extends Decisions {
     void append(Event event);
+
+    /** When a query of an earlier batch was admitted. Only leases of release 0.2.0 need it, so a history that has none may not know. */
+    default Optional<Instant> admittedAt(String id) {
+        return Optional.empty();
+    }
 }

@@ -60,7 +60,8 @@ final class Lapses {
         Map<Integer, Long> pinned = term.pinned(clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
-            if (term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
+            if (!term.isSignedOver(resource)
+                    && term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
                 accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
             }
         }
@@ -122,6 +123,22 @@ final class Lapses {
         replaced.pinIf(promisedWhole);
         loans.setTerms(loans.terms().cosigning(resources, heir));
         return whole.stream().map(Leases.Held::stored).toList();
+    }
+
+    Outcome signOver(long version, Map<Integer, Long> longestS) {
+        Estate estate = accounts.estate();
+        if (version != estate.charter().version()) {
+            return new Outcome.Refused("the former owners agreed under another topology");
+        }
+        Map<Integer, Terms.Signer> owners = longestS.entrySet().stream()
+                .filter(closed -> !loans.terms()
+                        .formerTermOwnersOf(closed.getKey(), estate, cell)
+                        .isEmpty())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        closed -> new Terms.Signer(estate.presentOwnerOf(closed.getKey()), closed.getValue())));
+        loans.setTerms(loans.terms().signingOver(owners));
+        return Accounts.DONE;
     }
 
     /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */

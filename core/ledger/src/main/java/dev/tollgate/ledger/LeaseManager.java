@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Capability;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
@@ -92,6 +94,27 @@ final class LeaseManager {
 
     List<Snapshot.ReplacedLease> replacedInBatch() {
         return newlyReplaced;
+    }
+
+    /** Follows a new topology. */
+    void amended(Estate before) {
+        if (!before.has(Capability.RECOVERED_BILLS) && accounts.estate().has(Capability.RECOVERED_BILLS)) {
+            leases.all().stream()
+                    .filter(held -> held.run == null && held.transfer == null)
+                    .forEach(held ->
+                            history.admittedAt(held.id).ifPresent(time -> recoverBill(held, time.toEpochMilli())));
+        }
+    }
+
+    private void recoverBill(Leases.Held held, long admittedMs) {
+        Decided admitted = decided(held);
+        held.transfer = Transfer.of(
+                requireNonNull(admitted.query()),
+                ((Decision.Admission) admitted.decision()).placement(),
+                null,
+                leases.clockMs() - Math.max(0, events.timeMs() - admittedMs),
+                admittedMs);
+        changed.add(held.stored());
     }
 
     /** Reserves the claims, in place of those of the lease that is replaced, if any is. */

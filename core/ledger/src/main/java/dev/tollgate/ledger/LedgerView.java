@@ -77,8 +77,10 @@ public record LedgerView(
 
     /** Lease time until none of a fenced cell's loan is {@link #stillInUse}. */
     public long reclaimableInMs(int resource, int borrower) {
-        long leftMs =
-                Math.max(0, Fences.runOutAtMs(fences.atMs()[borrower], loans.longestLeaseS(cell, borrower)) - clockMs);
+        long leftMs = Math.max(
+                0,
+                Fences.runOutAtMs(fences.atMs()[borrower], loans.longestUnpinnedS(estate, resource, borrower))
+                        - clockMs);
         Terms.Granted term = loans.terms().grantedTo(borrower);
         if (term == null) {
             return leftMs;

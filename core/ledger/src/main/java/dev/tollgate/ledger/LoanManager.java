@@ -33,6 +33,7 @@ final class LoanManager {
         handlers.on(Entry.TermOver.class, over -> lapses.endTerm(over.owner(), over.passedMs()));
         handlers.on(Entry.OpenShares.class, open -> leaseManager.shares().open(open.version(), open.quotas()));
         handlers.always(Entry.KeepLoan.class, keep -> lapses.keep(keep.owner()));
+        handlers.on(Entry.SignOver.class, signed -> lapses.signOver(signed.version(), signed.longestS()));
         handlers.on(Entry.PassOn.class, passed -> lapses.passOn(passed.resource(), passed.heir()));
         handlers.always(
                 Entry.Cosign.class,
@@ -46,6 +47,7 @@ final class LoanManager {
     /** Follows a new topology. */
     void amended(Estate before) {
         lapses.amended(before);
+        leaseManager.amended(before);
         leaseManager.shares().amended(before);
         leaseManager.replaced().amended(before);
     }

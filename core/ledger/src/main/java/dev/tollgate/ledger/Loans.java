@@ -110,10 +110,7 @@ public final class Loans {
         Terms.Granted term = terms.grantedTo(borrower);
         long all = outstanding(resource, borrower);
         if (!fences.has(borrower)
-                || clockMs
-                        < Fences.runOutAtMs(
-                                fences.atMs()[borrower],
-                                longestLeaseS(estate.resource(resource).owner(), borrower))) {
+                || clockMs < Fences.runOutAtMs(fences.atMs()[borrower], longestUnpinnedS(estate, resource, borrower))) {
             return all;
         } else if (term == null || term.over(clockMs)) {
             return 0;
@@ -122,6 +119,14 @@ public final class Loans {
         return standing > 0 && term.remainingMs(clockMs) == 0 && estate.has(Capability.PARTIAL_STANDING_SHARES)
                 ? Math.min(all, term.pinned(clockMs).getOrDefault(resource, 0L) - standing)
                 : all;
+    }
+
+    /** The most that the borrower promises on the resource without a pin. */
+    long longestUnpinnedS(Estate estate, int resource, int borrower) {
+        Terms.Granted term = terms.grantedTo(borrower);
+        return Math.max(
+                longestLeaseS(estate.resource(resource).owner(), borrower),
+                term == null ? 0 : term.request().signedOver().getOrDefault(resource, 0L));
     }
 
     void setLent(int resource, int borrower, long total) {

@@ -1,11 +1,13 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.Event;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A history on the heap, for simulations and tests on one thread. */
@@ -29,6 +31,15 @@ public final class MemoryHistory implements History {
     @Override
     public @Nullable Decided find(String id) {
         return decided.get(id);
+    }
+
+    @Override
+    public Optional<Instant> admittedAt(String id) {
+        return events.stream()
+                .filter(event ->
+                        event instanceof Event.Admit admit && admit.id().equals(id))
+                .map(Event::time)
+                .findFirst();
     }
 
     public List<Event> events() {

@@ -144,9 +144,14 @@ final class QueryManager {
                     requireNonNullElse(admit.expectedS(), query.durationS()),
                     leases.clockMs());
         }
-        if (old != null && admit.onlyShrinks()) {
-            // The owners may be silent, and have agreed to all this for the old lease.
+        // The owners may be silent, and have agreed to all this for the old lease.
+        if (old != null
+                && (admit.onlyShrinks()
+                        || (accounts.estate().has(Capability.INHERITED_PINS)
+                                && !accounts.borrowsAny(claims.less(old.claims))))) {
             leases.pin(held, old.pinnedMs);
+        }
+        if (old != null && admit.onlyShrinks()) {
             shares.inherit(held, old.stored());
         }
         replaced.tryToRestOnShares(held);

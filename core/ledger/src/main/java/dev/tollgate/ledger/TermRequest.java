@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.model.BillingPeriod;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param clockMs the borrower's lease time
  * @param dateMs the borrower's. In later periods it spends only its standing share of a budget. Null below level 2.
  * @param passedOn closed resources that the owner has inherited. The borrower's use of them ends with this term too, but for the pins.
+ * @param signedOver closed resources that the owner has lent, and whose loans do not lapse, since an heir's terms decide when
+ *     their use ends. Each has the most seconds that are promised on it without a pin. It is of feature level 4.
  */
 public record TermRequest(
         long leader,
@@ -26,7 +29,8 @@ public record TermRequest(
         long clockMs,
         List<Pin> pins,
         @Nullable Long dateMs,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> signedOver) {
     /** The end of a quota's standing share. */
     public static final long FOR_EVER = Long.MAX_VALUE;
 
@@ -38,16 +42,17 @@ public record TermRequest(
 
     public TermRequest {
         passedOn = requireNonNullElse(passedOn, List.of());
+        signedOver = requireNonNullElse(signedOver, Map.of());
     }
 
     public TermRequest(
             long leader, long stamp, long lapses, long version, long clockMs, List<Pin> pins, @Nullable Long dateMs) {
-        this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of());
+        this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of(), Map.of());
     }
 
     /** Enough to name it, to count its term, and to tell what ends with that. */
     public TermRequest withoutPins() {
-        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of(), dateMs, passedOn);
+        return new TermRequest(leader, stamp, lapses, version, clockMs, List.of(), dateMs, passedOn, Map.of());
     }
 
     public boolean follows(TermRequest other) {

@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept by fenced owner, whether its loan is past lapsing
  * @param heirs by closed resource of such an owner, the cell whose terms have taken the place of the owner's
  * @param cosigners by closed resource, the later owners on whose terms it rests as well
+ * @param signers by closed resource, the cell to which it was signed over. That goes before its heir, and keeps its standing share.
  */
 public record Terms(
         Map<Integer, Granted> granted,
@@ -32,11 +34,12 @@ public record Terms(
         Map<Integer, Held> held,
         Map<Integer, Boolean> kept,
         Map<Integer, Integer> heirs,
-        Map<Integer, List<Integer>> cosigners) {
+        Map<Integer, List<Integer>> cosigners,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Signer> signers) {
     /** Outlasts any election or restart of the owner, and still gives the room back within two minutes. */
     public static final long TERM_MS = 90_000;
 
-    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+    static final Terms NONE = new Terms(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     /** The owner's clock may run this much faster than the borrower's. */
     private static final double CLOCK_RATE_ERROR = 0.01;
@@ -84,6 +87,11 @@ public record Terms(
                     : null;
         }
 
+        /** Whether an heir's terms, and not this one, decide when the borrower's use of the closed resource ends. */
+        public boolean isSignedOver(int resource) {
+            return request.signedOver().containsKey(resource);
+        }
+
         /** By quota, what never lapses. */
         public Map<Integer, Long> standing() {
             return pinnedPast(TermRequest.FOR_EVER - 1);
@@ -107,7 +115,7 @@ public record Terms(
         }
 
         /** Whether the term and all pins have run out, which leaves only standing shares. */
-        boolean over(long clockMs) {
+        public boolean over(long clockMs) {
             return remainingMs(clockMs) == 0 && pinned(clockMs).equals(standing());
         }
     }
@@ -129,11 +137,19 @@ public record Terms(
      */
     public record Held(TermRequest request, List<ClockReading> askedAfter) {}
 
+    /**
+     * The cell to which a loan was signed over.
+     *
+     * @param longestS the most that is promised without the lender's pin, and so for how long the lender waits after a fence
+     */
+    public record Signer(int cell, long longestS) {}
+
     public Terms {
         held = requireNonNullElse(held, Map.of());
         kept = requireNonNullElse(kept, Map.of());
         heirs = requireNonNullElse(heirs, Map.of());
         cosigners = requireNonNullElse(cosigners, Map.of());
+        signers = requireNonNullElse(signers, Map.of());
     }
 
     public @Nullable Granted grantedTo(int borrower) {
@@ -161,7 +177,13 @@ public record Terms(
 
     /** The cell on whose terms this cell's use of the resource rests. If it is this cell, none is needed. */
     public int termOwnerOf(int resource, Estate estate) {
-        return heirs.getOrDefault(resource, estate.resource(resource).owner());
+        return requireNonNullElse(
+                lendersStandIn(resource), estate.resource(resource).owner());
+    }
+
+    private @Nullable Integer lendersStandIn(int resource) {
+        Signer signer = signers.get(resource);
+        return signer == null ? heirs.get(resource) : Integer.valueOf(signer.cell);
     }
 
     /** All whose terms that use needs: the cell above, and the cosigners. */
@@ -174,6 +196,26 @@ public record Terms(
                 : List.of(first);
     }
 
+    /** The other cells whose terms that use needs beside the present owner's. There are none until that one has cosigned. */
+    public List<Integer> formerTermOwnersOf(int resource, Estate estate, int cell) {
+        int present = estate.presentOwnerOf(resource);
+        List<Integer> all = termOwnersOf(resource, estate);
+        return (present == cell || all.contains(present))
+                        && LoanRule.of(estate.resource(resource)).lapsesWithTheTerm()
+                ? all.stream()
+                        .filter(owner -> owner != present && owner != cell)
+                        .toList()
+                : List.of();
+    }
+
+    /** Whether the lease is longer than any that the resource's lender was told of when the loan was signed over. */
+    public boolean needsItsLendersPin(Snapshot.HeldLease lease, int resource, Estate estate) {
+        Signer signer = signers.get(resource);
+        return signer != null
+                && lease.lengthMs() > 1000 * signer.longestS
+                && !kept.containsKey(estate.resource(resource).owner());
+    }
+
     /** Without those whose write-off nobody can hear of. */
     public List<Integer> cosignersOf(int resource) {
         return cosigners.getOrDefault(resource, List.of()).stream()
@@ -184,7 +226,8 @@ public record Terms(
     /** The closed resources that rest on the terms of that cell, though it never lent them. */
     public Stream<Integer> inheritedBy(int heir) {
         return Stream.concat(
-                        heirs.keySet().stream().filter(resource -> Objects.equals(heirs.get(resource), heir)),
+                        Stream.concat(heirs.keySet().stream(), signers.keySet().stream())
+                                .filter(resource -> Objects.equals(lendersStandIn(resource), heir)),
                         cosigners.keySet().stream()
                                 .filter(resource -> cosignersOf(resource).contains(heir)))
                 .distinct()
@@ -204,27 +247,40 @@ public record Terms(
     }
 
     Terms granting(int borrower, Granted term) {
-        return new Terms(with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept, heirs, cosigners);
+        return new Terms(
+                with(granted, Map.of(borrower, term)), lapsesHeard, shares, held, kept, heirs, cosigners, signers);
     }
 
     Terms hearing(int owner, long lapses) {
-        return new Terms(granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept, heirs, cosigners);
+        return new Terms(
+                granted, with(lapsesHeard, Map.of(owner, lapses)), shares, held, kept, heirs, cosigners, signers);
     }
 
     Terms sharing(Map<Integer, Share> changed) {
-        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept, heirs, cosigners);
+        return new Terms(granted, lapsesHeard, with(shares, changed), held, kept, heirs, cosigners, signers);
     }
 
     Terms holding(int owner, Held term) {
-        return new Terms(granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept, heirs, cosigners);
+        return new Terms(
+                granted, lapsesHeard, shares, with(held, Map.of(owner, term)), kept, heirs, cosigners, signers);
     }
 
     Terms keeping(int owner) {
-        return new Terms(granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)), heirs, cosigners);
+        return new Terms(
+                granted, lapsesHeard, shares, held, with(kept, Map.of(owner, true)), heirs, cosigners, signers);
     }
 
     Terms passingOn(int resource, int heir) {
-        return new Terms(granted, lapsesHeard, shares, held, kept, with(heirs, Map.of(resource, heir)), cosigners);
+        Map<Integer, Signer> others = new TreeMap<>(signers);
+        others.computeIfPresent(resource, (same, signer) -> new Signer(heir, signer.longestS));
+        return new Terms(
+                granted, lapsesHeard, shares, held, kept, with(heirs, Map.of(resource, heir)), cosigners, others);
+    }
+
+    Terms signingOver(Map<Integer, Signer> owners) {
+        Map<Integer, List<Integer>> others = new TreeMap<>(cosigners);
+        others.keySet().removeAll(owners.keySet());
+        return new Terms(granted, lapsesHeard, shares, held, kept, heirs, others, with(signers, owners));
     }
 
     Terms cosigning(List<Integer> resources, int heir) {
@@ -235,7 +291,7 @@ public record Terms(
                     Stream.concat(cosignersOf(resource).stream(), Stream.of(heir))
                             .toList());
         }
-        return new Terms(granted, lapsesHeard, shares, held, kept, heirs, with(cosigners, more));
+        return new Terms(granted, lapsesHeard, shares, held, kept, heirs, with(cosigners, more), signers);
     }
 
     private static <V> Map<Integer, V> with(Map<Integer, V> map, Map<Integer, V> changes) {

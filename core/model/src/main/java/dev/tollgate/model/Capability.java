@@ -45,6 +45,15 @@ public enum Capability {
      */
     ADDRESSED_MESSAGES(FeatureLevel.THREE),
 
+    /** What is borrowed of a resource that has moved comes to rest on its present owner's terms alone. */
+    SIGNED_OVER_LOANS(FeatureLevel.FOUR),
+
+    /** Any replacement that borrows no more than the old query has its pin, and not only one that is logged as a shrink. */
+    INHERITED_PINS(FeatureLevel.FOUR),
+
+    /** A lease from before {@link #LEASE_DETAILS} is given its bill, by the history. */
+    RECOVERED_BILLS(FeatureLevel.FOUR),
+
     /** After an override, the topology's versions go on in a new range. */
     RENUMBERED_VERSIONS(FeatureLevel.FOUR),
 

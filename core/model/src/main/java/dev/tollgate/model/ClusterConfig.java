@@ -47,7 +47,7 @@ public record ClusterConfig(
                 1,
                 topology,
                 cells,
-                Amendment.checkSize(Amendment.resourceNames(topology)),
+                Amendment.checkSize(Amendment.resourceNames(topology), List.of()),
                 FeatureLevel.LATEST,
                 null,
                 null);

@@ -25,7 +25,9 @@ public sealed interface Decision {
             @Nullable Double valueNeeded,
             List<Blocker> blockedBy,
             String message)
-            implements Decision {}
+            implements Decision {
+        public static final int MAX_BLOCKERS = 16;
+    }
 
     /** A resource that stood in the way, in millicores or kbit/s. */
     record Blocker(String resource, long needed, long free) {}

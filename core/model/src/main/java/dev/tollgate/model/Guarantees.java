@@ -14,6 +14,9 @@ public final class Guarantees {
     private static final String SHARED = "shared:";
     private static final String GUARANTEED = "guaranteed:";
 
+    /** A leader goes through every resource at each commit and sweep, and one that is removed keeps its index. */
+    private static final int MOST = 20_000;
+
     private Guarantees() {}
 
     public static String sharedPool(String site) {
@@ -32,6 +35,24 @@ public final class Guarantees {
     /** Null if the name is not a pool's. */
     static @Nullable String siteOf(String resource) {
         return resource.startsWith(SHARED) || resource.startsWith(GUARANTEED) ? resource.split(":", 3)[1] : null;
+    }
+
+    /** Throws an {@link InvalidInputException} if the resources have gained guarantees, and have too many. */
+    static void checkCount(List<String> resources, List<String> before) {
+        long count = countIn(resources);
+        if (count > Math.max(MOST, countIn(before))) {
+            throw new InvalidInputException(
+                    "tenants",
+                    "make " + count + " guarantees, counting those of earlier versions, and a cluster can have " + MOST
+                            + ". Give guaranteed_cores to fewer tenants, or at fewer sites.");
+        }
+    }
+
+    private static long countIn(List<String> resources) {
+        return resources.stream()
+                .filter(name -> name.startsWith(GUARANTEED))
+                .distinct()
+                .count();
     }
 
     /** The millicores of each pool. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -199,6 +200,31 @@ class AmendmentTest {
         assertThatThrownBy(() -> full.amend(new Topology(SITES, LINKS, tenants)))
                 .hasMessageContaining("16 MiB");
         assertThat(full.amend(FIRST.topology()).topology()).isEqualTo(FIRST.topology());
+    }
+
+    @Test
+    void moreGuaranteesThanALeaderCanKeepUpWithAreRefused() {
+        ClusterConfig full = ClusterConfig.found(guaranteeing(0, 20));
+
+        assertThatThrownBy(() -> ClusterConfig.found(guaranteeing(0, 21))).hasMessageContaining("21000 guarantees");
+        assertThatThrownBy(() -> full.amend(guaranteeing(20, 21))).hasMessageContaining("21000 guarantees");
+        assertThat(full.amend(guaranteeing(0, 1)).amend(guaranteeing(0, 20)).topology())
+                .isEqualTo(full.topology());
+    }
+
+    /** Each of 1,000 tenants has a core at each of those sites. */
+    private static Topology guaranteeing(int firstSite, int endSite) {
+        Map<String, Double> cores =
+                IntStream.range(firstSite, endSite).boxed().collect(Collectors.toMap(site -> "s" + site, site -> 1.0));
+        return new Topology(
+                IntStream.range(0, 21)
+                        .mapToObj(site -> new Site("s" + site, "r", 100, 10))
+                        .toList(),
+                List.of(),
+                IntStream.range(0, 1000)
+                        .mapToObj(tenant ->
+                                new TenantLimit("t" + tenant, null, null, null, null, null, null, null, null, cores))
+                        .toList());
     }
 
     private static List<TenantLimit> renamed(List<TenantLimit> tenants, String prefix) {

@@ -14,7 +14,6 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,8 +52,7 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-    @KnownBug("NEW113")
-    void alsoIfItsOwnCellRunsALongQueryThere() {
+    void roomIsHeldThoughTheLargeQuerysCellRunsALongOneThere() {
         List<TraceLine> trace = amongSmallOnes(line(8.1, 3, "large@b", "large", 80, 1000, 40), "a");
         trace.add(0, line(0, 3600, "long@b", "x", 1, 1e6, 5));
 
@@ -62,17 +60,50 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-    @KnownBug("NEW113")
-    void andForTheOwnersQueryAmongAnotherCellsSmallOnes() {
+    void roomIsHeldForTheOwnersQueryAmongAnotherCellsSmallOnes() {
         assertThat(admitted(amongSmallOnes(line(8.1, 3, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
                 .contains("large@a");
     }
 
     @Test
-    @KnownBug("NEW114")
-    void evenIfItRunsForLongerThanItMayWait() {
+    void roomIsHeldAmongAnotherCellsSmallOnesForAQueryThatRunsForLongerThanItMayWait() {
         assertThat(admitted(amongSmallOnes(line(8.1, 600, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
                 .contains("large@a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, 0, a", "a, 10, b", "c, 0, c", "c, 10, a"})
+    void roomIsHeldAmongABorrowersSmallOnesWhoeverRunsALongQueryBesideThem(
+            String home, double guaranteed, String longHome) {
+        Topology three = new Topology(
+                List.of(TWO_CELLS.sites().get(0), TWO_CELLS.sites().get(1), new Site("c", "third", 10, 10)),
+                List.of(TWO_CELLS.links().get(0), new Link("a", "c", 10, 0.02, 80)),
+                guaranteed == 0 ? List.of() : List.of(guaranteed(guaranteed)));
+        List<TraceLine> trace = amongSmallOnes(line(8.1, 600, "large@" + home, "large", 80, 1000, 40), "b");
+        trace.add(0, line(0, 3600, "long@" + longHome, "x", 1, 1e6, 5));
+
+        assertThat(admitted(three, trace, PLAIN)).contains("long@" + longHome, "large@" + home);
+    }
+
+    @Test
+    void aBorrowersQueryOfHigherValueTakesTheRoomThatItsCellHasFreed() {
+        List<TraceLine> trace = List.of(
+                line(0, 35, "long@b", "x", 50, 1000, 1),
+                line(0.5, 25, "short@b", "x", 50, 1000, 1),
+                line(1, 3, "large@a", "large", 80, 1000, 40),
+                line(24, 3, "urgent@b", "x", 50, 5000, 4));
+
+        assertThat(admitted(trace, PLAIN)).containsExactly("long@b", "short@b", "urgent@b", "large@a");
+    }
+
+    @Test
+    void noRoomIsHeldBesideABorrowersQueryThatEndsTooLate() {
+        List<TraceLine> trace = List.of(
+                line(0, 900, "long@b", "x", 50, 1e6, 0),
+                line(1, 3, "large@a", "large", 80, 1000, 40),
+                line(30, 3, "small@b", "small", 50, 1000, 0));
+
+        assertThat(admitted(trace, PLAIN)).containsExactly("long@b", "small@b");
     }
 
     @Test

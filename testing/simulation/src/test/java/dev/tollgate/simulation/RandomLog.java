@@ -12,6 +12,7 @@ import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Draws a cell's records with no leader between, and so reaches states of the ledger that whole clusters seldom do. */
@@ -129,8 +131,14 @@ final class RandomLog {
             case 9 -> oneIn(5) ? new Entry.Fence(other) : new Entry.Settle(SITES.size(), estate.resourceCount());
             case 10 -> resource < books.custody().withheld().length ? new Entry.Withhold(resource, 0) : nothing;
             case 11 ->
-                pick(List.of(
-                        new Entry.KeepLoan(other), new Entry.PassOn(resource, other), new Entry.Cosign(closed, other)));
+                estate.has(Capability.SIGNED_OVER_LOANS) && oneIn(4)
+                        ? new Entry.SignOver(
+                                estate.charter().version(),
+                                closed.stream().collect(Collectors.toMap(index -> index, index -> 90L, Math::max)))
+                        : pick(List.of(
+                                new Entry.KeepLoan(other),
+                                new Entry.PassOn(resource, other),
+                                new Entry.Cosign(closed, other)));
             case 12 -> new Entry.DayBegun(BillingPeriod.DAY.at(dateMs));
             case 13 ->
                 estate.hasLevel(FeatureLevel.THREE)

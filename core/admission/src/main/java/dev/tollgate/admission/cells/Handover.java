@@ -9,10 +9,12 @@ import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Resource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,7 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
             // If only a later move is unsettled, what was known of this one holds, and its source may be gone.
             case ANNOUNCED -> move().to() < ledger.custody().settledResources() ? lowestKnown(UNKNOWN) : UNKNOWN;
             case DRAINING ->
-                lowestKnown(ledger.fenced(move().formerOwner()) ? usedByTheLiving() : use(move().formerOwner()));
+                lowestKnown(ledger.fenced(move().formerOwner()) ? usedByTheLiving() : usedByTheFormerOwnersCount());
             case OUTWAITING -> lowestKnown(UNKNOWN);
             case DRAINED -> 0;
         };
@@ -92,14 +94,48 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
                 && told(cell, Message.Status::formerReserved) == 0;
     }
 
+    /** Of all that the ledger's cell has lent. */
+    static List<Message.SignedOver> signedOverFrom(LedgerView lender) {
+        List<Message.SignedOver> loans = new ArrayList<>(0);
+        lender.loans().terms().granted().forEach((borrower, term) -> {
+            for (int closed : term.request().signedOver().keySet()) {
+                long amount = lender.loans().outstanding(closed, borrower);
+                if (amount > 0) {
+                    loans.add(new Message.SignedOver(closed, borrower, amount));
+                }
+            }
+        });
+        return loans;
+    }
+
     static long sum(long one, long other) {
         return Math.min(UNKNOWN, one + other);
     }
 
     private long lowestKnown(long worked) {
-        boolean isHeir = ledger.estate().resource(heir()).owner() == ledger.cell();
+        boolean isHeir = ledger.estate().presentOwnerOf(move().from()) == ledger.cell();
         return living().mapToLong(cell -> told(cell, Message.Status::bounds))
                 .reduce(Math.min(worked, isHeir ? ledger.custody().withheld(heir()) : UNKNOWN), Math::min);
+    }
+
+    /** That counts the whole of a loan that was signed over, of which this cell may know better. */
+    private long usedByTheFormerOwnersCount() {
+        return use(move().formerOwner())
+                - signedOver()
+                        .mapToLong(loan -> Math.max(0, loan.amount() - mostLeftTo(loan.borrower())))
+                        .sum();
+    }
+
+    /** They come from the same gossip as the former owner's use. */
+    private Stream<Message.SignedOver> signedOver() {
+        Message.Status status = statusOf(move().formerOwner());
+        List<Message.SignedOver> all = move().formerOwner() == ledger.cell()
+                ? signedOverFrom(ledger)
+                : status == null ? null : status.signedOver();
+        return Stream.ofNullable(all)
+                .flatMap(List::stream)
+                .filter(loan -> loan.resource() == move().from()
+                        && loan.borrower() < ledger.estate().cellCount());
     }
 
     /** The former owner knew of all use. Without it, every cell must speak for itself. */
@@ -118,9 +154,13 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
         return cell == ledger.cell() ? ownUse() : told(cell, Message.Status::formerUse);
     }
 
-    private long told(int cell, Function<Message.Status, long @Nullable []> byMove) {
+    private Message.@Nullable Status statusOf(int cell) {
         Message.Gossip gossip = cell == ledger.cell() ? null : heard.apply(cell);
-        Message.Status status = gossip == null ? null : gossip.status();
+        return gossip == null ? null : gossip.status();
+    }
+
+    private long told(int cell, Function<Message.Status, long @Nullable []> byMove) {
+        Message.Status status = statusOf(cell);
         long[] figures = status == null ? null : byMove.apply(status);
         return figures == null || number >= figures.length ? UNKNOWN : figures[number];
     }

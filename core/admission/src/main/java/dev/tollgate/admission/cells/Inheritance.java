@@ -73,6 +73,7 @@ final class Inheritance {
 
     Message.Status status(Lineage.@Nullable Mark seen) {
         LedgerView ledger = states.ledger();
+        List<Message.SignedOver> signedOver = Handover.signedOverFrom(ledger);
         return new Message.Status(
                 ledger.progress().lineage(),
                 ledger.lastSeq(),
@@ -82,7 +83,8 @@ final class Inheritance {
                 byMove(Handover::ownReserved),
                 context.peers().heard(),
                 BillingPeriod.DAY.at(ledger.earliestDateMs()),
-                ledger.estate().cellCount());
+                ledger.estate().cellCount(),
+                signedOver.isEmpty() ? null : signedOver);
     }
 
     private void noteVacated(int cell, List<Entry> due) {

@@ -56,7 +56,7 @@ public final class StallDetector {
         }
         for (int resource = 0; resource < states.count(); resource++) {
             ResourceState state = states.get(resource);
-            if (state.reachable() && !state.ownerSilent()) {
+            if (state.reachable() && !state.ownerSilent() && state.stranded() == 0) {
                 if (!silentReviews.isEmpty()) {
                     silentReviews.remove(resource);
                 }

@@ -14,6 +14,9 @@ import dev.tollgate.ledger.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The borrower's end of a {@link Loan}. It says what it needs, logs what it is lent, and returns what it may not keep idle. */
@@ -30,12 +33,13 @@ public final class BorrowedLoan extends Loan {
     private long lapsesProposed;
 
     /** What may be spent of a budget changes with it. */
-    BorrowedLoan(LeaderContext context, Peer owner, Runnable onCoverChange) {
+    BorrowedLoan(LeaderContext context, Peer owner, SignOvers signOvers, Runnable onCoverChange) {
         super(context, owner, owner.cell, context.states().cell());
         this.onCoverChange = onCoverChange;
         term = new LoanTerm(
                 context,
                 owner,
+                signOvers,
                 () -> {
                     review();
                     onCoverChange.run();
@@ -66,6 +70,10 @@ public final class BorrowedLoan extends Loan {
     /** Whether the owner has granted a term that was asked for after the stamp. */
     public boolean hasTermFromAfter(long stamp) {
         return term.isFromAfter(stamp);
+    }
+
+    boolean hasTermThatLists(int closed) {
+        return term.lists(closed);
     }
 
     /** More rests on the owner's terms from now on, which the next request lists. */
@@ -113,9 +121,17 @@ public final class BorrowedLoan extends Loan {
         boolean renewed = grant != null && term.takeUp(grant.request());
         review();
         ResourceState[] resources = resources();
+        Map<Integer, Message.Sought> sought = offer.sought() == null
+                ? Map.of()
+                : offer.sought().stream().collect(Collectors.toMap(Message.Sought::line, hold -> hold));
         for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
             ResourceState resource = resources[line];
             raiseLent(resource, offer.lent()[line]);
+            resource.setStranded(offer.stranded() == null ? 0 : offer.stranded()[line]);
+            if (resource.sought() != null || (!sought.isEmpty() && sought.containsKey(line))) {
+                resource.setSought(sought.get(line));
+                resource.touch();
+            }
             resource.setOwnerHolds(offer.holding() != null && offer.holding().contains(line));
             if (earlier == null
                     || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
@@ -157,6 +173,7 @@ public final class BorrowedLoan extends Loan {
         long[] held = null;
         boolean[] warm = new boolean[resources.length];
         List<Message.Awaited> awaited = new ArrayList<>(0);
+        Map<Integer, List<Message.Ending>> endings = new TreeMap<>();
         needAsked = new long[resources.length];
         for (ResourceState resource : resources) {
             returned[resource.line] = committed.returned(resource.index, states.cell());
@@ -171,6 +188,10 @@ public final class BorrowedLoan extends Loan {
             if (resource.awaited() != null) {
                 awaited.add(resource.awaited());
             }
+            if (!resource.endings().isEmpty()) {
+                endings.put(resource.line, resource.endings());
+                resource.setEndings(List.of());
+            }
         }
         return new Message.Demand(
                 returned,
@@ -179,7 +200,9 @@ public final class BorrowedLoan extends Loan {
                 term.request(this::needsTerm, this::standingPins),
                 lacking,
                 awaited.isEmpty() ? null : awaited,
-                held);
+                held,
+                context.peers().known(),
+                endings.isEmpty() ? null : endings);
     }
 
     private boolean needsTerm() {

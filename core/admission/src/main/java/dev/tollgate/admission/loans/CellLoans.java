@@ -23,6 +23,7 @@ public final class CellLoans {
     private final Lender lender;
     private final KeptLoans kept;
     private final Cosigners cosigners;
+    private final SignOvers signOvers;
     private final BitSet unsettled = new BitSet();
     private final BitSet unsettledPooledSites = new BitSet();
     private Runnable onCoverChange = () -> {};
@@ -33,6 +34,7 @@ public final class CellLoans {
         lender = new Lender(context, lent);
         kept = new KeptLoans(context, this::from, () -> onCoverChange.run());
         cosigners = new Cosigners(context, this::from);
+        signOvers = new SignOvers(context, this::from, () -> onCoverChange.run());
         takeUpEstate();
     }
 
@@ -47,10 +49,11 @@ public final class CellLoans {
 
     private void takeUpEstate() {
         lender.takeUpEstate();
+        signOvers.takeUpEstate();
         List<Peer> peers = context.peers().all();
         for (Peer peer : peers.subList(lent.size(), peers.size())) {
             lent.add(new LentLoan(context, peer, lender::recount));
-            borrowed.add(new BorrowedLoan(context, peer, () -> onCoverChange.run()));
+            borrowed.add(new BorrowedLoan(context, peer, signOvers, () -> onCoverChange.run()));
         }
         lent.forEach(Loan::takeUpEstate);
         borrowed.forEach(Loan::takeUpEstate);
@@ -100,6 +103,7 @@ public final class CellLoans {
         borrowed.forEach(BorrowedLoan::sweep);
         kept.sweep();
         cosigners.sweep();
+        signOvers.sweep();
         boolean timed = false;
         for (LentLoan loan : lent) {
             timed |= loan.sweep();

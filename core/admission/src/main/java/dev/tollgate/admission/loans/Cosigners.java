@@ -34,7 +34,7 @@ final class Cosigners {
         Estate estate = states.estate();
         Map<Integer, List<Integer>> byHeir = new TreeMap<>();
         for (Ownership.Move move : estate.moves()) {
-            int heir = estate.resource(estate.successor(move.from())).owner();
+            int heir = estate.presentOwnerOf(move.from());
             if (lacksCosigner(states.get(move.from()), heir)) {
                 byHeir.computeIfAbsent(heir, cell -> new ArrayList<>()).add(move.from());
             }

@@ -39,7 +39,9 @@ final class KeptLoans {
         Terms terms = states.ledger().loans().terms();
         for (Ownership.Move move : estate.moves()) {
             int closed = move.from();
-            int heir = estate.resource(estate.successor(closed)).owner();
+            int present = estate.presentOwnerOf(closed);
+            // Until a fenced owner has an heir, the lender's terms stand in.
+            int heir = states.ledger().fenced(present) ? move.formerOwner() : present;
             if (states.get(closed).reserved() > 0
                     && states.get(closed).rule.lapsesWithTheTerm()
                     && terms.mayPassOn(closed, estate)

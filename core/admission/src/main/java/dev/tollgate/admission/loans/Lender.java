@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Overdraft;
+import dev.tollgate.admission.state.Peers;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.LoanRule;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ final class Lender {
     private static final double LEAST_TOP_UP = 0.03;
 
     private final ResourceStates states;
+    private final Peers peers;
     private final List<LentLoan> loans;
     private final StandingLoans standing;
 
@@ -46,6 +49,7 @@ final class Lender {
 
     Lender(LeaderContext context, List<LentLoan> loans) {
         states = context.states();
+        peers = context.peers();
         this.loans = loans;
         standing = new StandingLoans(context);
     }
@@ -62,14 +66,30 @@ final class Lender {
     void recount(ResourceState resource) {
         long lent = 0;
         long used = resource.withheld();
-        long stranded = 0;
+        long stranded = withholdsBlindly(resource) ? used : 0;
+        long tentative = 0;
         for (LentLoan loan : loans) {
             lent += loan.outstanding(resource);
             used += loan.use(resource);
-            stranded += loan.state().followsNeed() ? 0 : loan.outstanding(resource);
+            stranded += loan.stranded(resource);
+            tentative += loan.tentativeUse(resource);
         }
-        resource.setLent(lent, used, stranded);
+        resource.setLent(lent, used, tentative);
+        resource.setStranded(stranded);
         noteAwaited(resource);
+        resource.setEndings(
+                resource.sought() == null
+                        ? List.of()
+                        : loans.stream()
+                                .flatMap(loan -> loan.endings(resource).stream())
+                                .toList());
+    }
+
+    /** Whether a cell that may still use it under a former owner has not said how much. */
+    private boolean withholdsBlindly(ResourceState resource) {
+        return resource.withheld() > 0
+                && (states.ledger().custody().withheld(resource.index) == Custody.EVERYTHING
+                        || peers.all().stream().anyMatch(peer -> peer.silent() && !peers.isFenced(peer.cell)));
     }
 
     /**
@@ -142,8 +162,10 @@ final class Lender {
         long[] usedByOthers = new long[resources.length];
 
         long[] promised = new long[resources.length];
+        long[] stranded = null;
         boolean anyStanding = false;
         List<Integer> holding = new ArrayList<>(0);
+        List<Message.Sought> sought = new ArrayList<>(0);
         for (ResourceState resource : resources) {
             long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
             promised[resource.line] = resource.capacity() - resource.spare();
@@ -151,9 +173,22 @@ final class Lender {
             usedByOthers[resource.line] =
                     Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
 
+            if (resource.stranded() > 0) {
+                stranded = stranded == null ? new long[resources.length] : stranded;
+                stranded[resource.line] = resource.stranded();
+            }
             anyStanding |= standingLevels[resource.line] > 0;
-            if (resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell) {
+            boolean itsHold = resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell;
+            if (itsHold) {
                 holding.add(resource.line);
+            }
+            Message.Sought hold = resource.sought();
+            if (hold != null && loan.outstanding(resource) > 0) {
+                // Held room that is still out on loan is not in usedByOthers.
+                long lacking = hold.amount() == 0 || itsHold
+                        ? 0
+                        : hold.amount() + Math.max(0, resource.held() - resource.spare());
+                sought.add(new Message.Sought(resource.line, lacking, hold.value(), hold.allowance()));
             }
         }
         return new Message.Offer(
@@ -164,7 +199,10 @@ final class Lender {
                 anyStanding ? standingLevels.clone() : null,
                 loan.grant(),
                 promised,
-                holding.isEmpty() ? null : holding);
+                holding.isEmpty() ? null : holding,
+                stranded,
+                peers.useToldAfter(loan.peer.cell),
+                sought.isEmpty() ? null : sought);
     }
 
     /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */

@@ -8,10 +8,12 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,7 +26,15 @@ final class LentLoan extends Loan {
     /** A borrower must log every write-off before it gets a new term, so ending pins must leave it the time to. */
     private static final long WRITE_OFF_GAP = 5 * Timeline.SECOND;
 
+    /** A borrower tells them once a second for as long as it is asked. */
+    private static final long ENDINGS_STAND = 3 * Timeline.SECOND;
+
+    private record Told(List<Message.Ending> endings, long at) {}
+
     private final Consumer<ResourceState> recount;
+    /** By line. */
+    private final Map<Integer, Told> told = new HashMap<>();
+
     private @Nullable TermRequest lastProposed;
     private long writtenOffAt = Timeline.LONG_AGO;
 
@@ -60,6 +70,14 @@ final class LentLoan extends Loan {
                 .flatMap(said -> awaitedIn(said).stream())
                 .filter(wish -> wish.line() < resources.length)
                 .forEach(wish -> resources[wish.line()].touch());
+        if (demand.endings() != null) {
+            demand.endings().forEach((line, endings) -> {
+                if (line < resources.length) {
+                    told.put(line, new Told(endings, context.time().now()));
+                    resources[line].touch();
+                }
+            });
+        }
         Loans committed = states.ledger().loans();
         for (int line = 0; line < Math.min(resources.length, demand.need().length); line++) {
             ResourceState resource = resources[line];
@@ -70,7 +88,8 @@ final class LentLoan extends Loan {
             if (earlier == null
                     || line >= earlier.need().length
                     || earlier.need()[line] != demand.need()[line]
-                    || earlier.warm()[line] != demand.warm()[line]) {
+                    || earlier.warm()[line] != demand.warm()[line]
+                    || resource.tentative() > 0) {
                 resource.touch();
             }
         }
@@ -105,6 +124,18 @@ final class LentLoan extends Loan {
             usable -= need(pool) - use(pool);
         }
         return Math.max(0, Math.min(outstanding(resource), usable));
+    }
+
+    /** What a silent borrower holds and may not be using. What it has said that it spent of a budget stays spent. */
+    long stranded(ResourceState resource) {
+        if (state().followsNeed()) {
+            return 0;
+        }
+        Message.Gossip last = peer.latest();
+        long[] spent = resource.rule == LoanRule.BUDGET && last != null
+                ? last.asBorrower().need()
+                : new long[0];
+        return Math.max(0, outstanding(resource) - (resource.line < spent.length ? spent[resource.line] : 0));
     }
 
     /** What the borrower may hold of a site outside its pools. */
@@ -145,6 +176,13 @@ final class LentLoan extends Loan {
         return demand == null || demand.awaited() == null ? List.of() : demand.awaited();
     }
 
+    List<Message.Ending> endings(ResourceState resource) {
+        Told last = told.get(resource.line);
+        return last != null && context.time().now() - last.at < ENDINGS_STAND && use(resource) > 0
+                ? last.endings
+                : List.of();
+    }
+
     boolean isWarm(ResourceState resource) {
         Message.Demand demand = demandFor(resource);
         return demand != null && demand.warm()[resource.line];
@@ -183,14 +221,18 @@ final class LentLoan extends Loan {
                 && context.time().now() - writtenOffAt >= WRITE_OFF_GAP
                 && (mayHoldPassedOn(granted, granted.pinned(clockMs))
                         || holdsMoreThan(
+                                granted,
                                 granted.pinned(clockMs),
                                 resource -> granted.lapses(
                                         resource.resource(), states.ledger().earliestDateMs())))) {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }
-        return mayHoldPassedOn(granted, granted.standing())
+        // A loan that was signed over comes back at a fence only if its pins have run out.
+        return (!granted.request().signedOver().isEmpty() && !granted.over(clockMs))
+                || mayHoldPassedOn(granted, granted.standing())
                 || holdsMoreThan(
+                        granted,
                         granted.standing(),
                         resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);
     }
@@ -203,10 +245,13 @@ final class LentLoan extends Loan {
         });
     }
 
-    private boolean holdsMoreThan(Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
+    private boolean holdsMoreThan(Terms.Granted granted, Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
         for (ResourceState resource : resources()) {
             long outstanding = states.ledger().loans().outstanding(resource.index, peer.cell);
-            if (outstanding > 0 && outstanding > amounts.getOrDefault(resource.index, 0L) && lapses.test(resource)) {
+            if (outstanding > 0
+                    && outstanding > amounts.getOrDefault(resource.index, 0L)
+                    && lapses.test(resource)
+                    && !granted.isSignedOver(resource.index)) {
                 return true;
             }
         }

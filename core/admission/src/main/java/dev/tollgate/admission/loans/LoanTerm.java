@@ -40,6 +40,7 @@ final class LoanTerm {
     private final ResourceStates states;
     private final Timeline time;
     private final Peer owner;
+    private final SignOvers signOvers;
     private final Runnable onChange;
     private final Runnable onNewDay;
 
@@ -68,7 +69,8 @@ final class LoanTerm {
     private long heldDay;
 
     /** The first listener is told when a term is granted or leases may have ended with one, and the second once a new day's is logged. */
-    LoanTerm(LeaderContext context, Peer owner, Runnable onChange, Runnable onNewDay) {
+    LoanTerm(LeaderContext context, Peer owner, SignOvers signOvers, Runnable onChange, Runnable onNewDay) {
+        this.signOvers = signOvers;
         this.onNewDay = onNewDay;
         this.context = context;
         this.owner = owner;
@@ -95,6 +97,12 @@ final class LoanTerm {
 
     boolean isFromAfter(long stamp) {
         return granted != null && granted.stamp() > stamp;
+    }
+
+    boolean lists(int closed) {
+        return granted != null
+                && granted.version() == states.version()
+                && granted.passedOn().contains(closed);
     }
 
     long safeUntil(HeldLease lease) {
@@ -181,7 +189,8 @@ final class LoanTerm {
                 clockMs,
                 pins,
                 context.calendar().dateMs(),
-                states.passedOnTo(owner.cell));
+                signOvers.listedWith(owner.cell),
+                signOvers.awayFrom(owner.cell));
         if (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD) {
             List<ClockReading> readings = context.agentClocks().readings();
             witnessed = readings.isEmpty() ? null : new Witnessed(readings, asked.stamp());

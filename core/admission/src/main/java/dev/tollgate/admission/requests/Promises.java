@@ -17,13 +17,16 @@ import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Every answer about a held lease passes through here. The ledger knows when this cell would end the lease, but a holder
@@ -31,7 +34,7 @@ import java.util.function.Consumer;
  */
 public final class Promises {
     /** A round trip and the owner's commit take a fraction of this. */
-    private static final long LONGEST_WAIT = 1500 * Timeline.MILLISECOND;
+    static final long LONGEST_WAIT = 1500 * Timeline.MILLISECOND;
 
     /** Lease time and the leader's clock drift apart by a tick or so, which is no reason to wait. */
     private static final double NEAR_ENOUGH = 0.998;
@@ -60,6 +63,7 @@ public final class Promises {
     private final Timeline time;
     private final CellLoans loans;
     private final DownResources down;
+    private final EndedPins endedPins;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
     public Promises(LeaderContext context, CellLoans loans) {
@@ -68,6 +72,7 @@ public final class Promises {
         states = context.states();
         time = context.time();
         down = new DownResources(context);
+        endedPins = new EndedPins(context, loans);
 
         // Deferred, since the leases that a write-off ended are forgotten only after its outcome is told.
         loans.listen(() -> time.at(time.now(), this::wake));
@@ -78,7 +83,10 @@ public final class Promises {
         parts.at(Parts.Moment.RESIGNATION, this::resign);
     }
 
-    public Consumer<Answer> guarding(Request request, Consumer<Answer> reply) {
+    public Consumer<Answer> guarding(Request request, Consumer<Answer> caller) {
+        Consumer<Answer> reply = request instanceof Request.Complete || request instanceof Request.Cancel
+                ? endedPins.guarding(((Request.OfId) request).id(), caller)
+                : caller;
         return answer -> {
             if (answer instanceof Answer.Recorded recorded && recorded.record().held()) {
                 promise(request, recorded.record(), reply);
@@ -98,11 +106,13 @@ public final class Promises {
 
     private void sweep() {
         down.sweep();
+        endedPins.wake();
     }
 
     private void resign() {
         waiters.forEach(waiter -> waiter.reply.accept(Answer.RESIGNED));
         waiters.clear();
+        endedPins.resign();
     }
 
     private void promise(Request request, QueryRecord record, Consumer<Answer> reply) {
@@ -120,6 +130,7 @@ public final class Promises {
     }
 
     private void wake() {
+        endedPins.wake();
         for (Waiter waiter : List.copyOf(waiters)) {
             HeldLease lease = context.leases().find(waiter.lease.id());
             if (lease == null || allGranted(waiter) || safeS(lease, waiter.since) >= remainingS(waiter.record)) {
@@ -183,11 +194,27 @@ public final class Promises {
                 }
             }
         }
+        for (BorrowedLoan lender : lendersThatMustPin(lease)) {
+            safeS = Math.min(
+                    safeS, Math.max(Terms.TERM_MS / 1e3, (lender.safeUntil(lease) - from) / (double) Timeline.SECOND));
+        }
         return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);
     }
 
     private List<BorrowedLoan> loansOf(HeldLease lease) {
-        return loans.behind(lease.claims());
+        return Stream.concat(loans.behind(lease.claims()).stream(), lendersThatMustPin(lease).stream())
+                .toList();
+    }
+
+    private List<BorrowedLoan> lendersThatMustPin(HeldLease lease) {
+        Terms terms = states.ledger().loans().terms();
+        return terms.signers().isEmpty()
+                ? List.of()
+                : Arrays.stream(lease.claims().resources())
+                        .filter(index -> terms.needsItsLendersPin(lease, index, states.estate()))
+                        .mapToObj(
+                                index -> loans.from(states.get(index).resource().owner()))
+                        .toList();
     }
 
     private QueryRecord limited(QueryRecord record, double safeS) {

@@ -4,7 +4,6 @@ import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.attempts.Urgency;
 import dev.tollgate.admission.state.GuardedPricing;
 import dev.tollgate.admission.state.LeaderContext;
-import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
@@ -15,7 +14,6 @@ import java.util.function.Function;
 
 /** Finds what a query can have now: its floor, or else spare capacity, within its tenant's limits and in place of what it replaces. */
 final class AttemptPlanner {
-    private final ResourceStates states;
     private final Timeline time;
     private final GuardedPricing pricing;
     private final Takeovers takeovers;
@@ -23,7 +21,6 @@ final class AttemptPlanner {
 
     AttemptPlanner(LeaderContext context, Takeovers takeovers) {
         this.takeovers = takeovers;
-        states = context.states();
         time = context.time();
         pricing = context.pricing();
         spare = new SparePlanner(context);
@@ -39,19 +36,21 @@ final class AttemptPlanner {
     }
 
     /** A query with a deadline falls back on spare capacity if it was refused its floor. */
-    Plan withSpare(Plan atFloor, Attempt attempt) {
+    Plan withSpare(Plan atFloor, Attempt attempt, Room room) {
         Urgency urgency = attempt.urgency;
-        return urgency == null ? atFloor : spare.withDeadline(orOnSpare(atFloor, attempt, urgency), attempt, urgency);
+        return urgency == null
+                ? atFloor
+                : spare.withDeadline(orOnSpare(atFloor, attempt, urgency, room), attempt, urgency);
     }
 
     /** While it can have neither, the query waits for what stood in the way of its floor, as long as one may come. */
-    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
+    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency, Room room) {
         if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
             return atFloor;
         }
         countAsRefused(attempt, refuse.rejection());
         Plan onSpare =
-                planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, urgency, room));
+                planBy(attempt, room, freed -> (query, value, usable) -> spare.plan(query, attempt, urgency, freed));
         boolean floorMayCome = refuse.rejection().retryable() && !urgency.isTooLateForAFloor(time.now());
         return onSpare.verdict() instanceof Verdict.Refuse && floorMayCome ? atFloor : onSpare;
     }

@@ -79,7 +79,12 @@ final class Earmarks {
         }
         List<Shortfall> unmet = new ArrayList<>();
         List<Booking> hopeless = new ArrayList<>();
-        long unclaimed = resource.attainable() - resource.reserved() - resource.earmarked() - overdraftOn(resource);
+        // An owner that lacks some lends no more, so borrowers that hold only a part of what they need will give way.
+        long unclaimed = resource.attainable()
+                + resource.tentative()
+                - resource.reserved()
+                - resource.earmarked()
+                - overdraftOn(resource);
         for (Shortfall shortfall : line) {
             if (canEarmark(resource, shortfall.booking, shortfall.amount())) {
                 meet(shortfall, resource);

@@ -30,7 +30,7 @@ public record LeaderContext(
                 opening.epoch(),
                 time,
                 states,
-                new Peers(states, time),
+                new Peers(states, time, opening.epoch()),
                 new LiveLeases(opening, states),
                 new Proposals(opening.epoch(), time, states, outbox),
                 new Silences(view.estate(), time),

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's copy of the committed leases, since the ledger belongs to another thread. */
@@ -76,6 +77,18 @@ public final class LiveLeases {
                         .filter(Objects::nonNull)
                         .map(old -> old.lease().claims())
                         .reduce(lease.claims(), Claims::max);
+    }
+
+    /** The room that stays out past a term for the query, held or replaced, and for those that it has replaced. */
+    public Claims pinnedFor(String id) {
+        Stream<HeldLease> earlier = Stream.concat(Stream.of(id), predecessors.getOrDefault(id, List.of()).stream())
+                .map(replaced::get)
+                .filter(Objects::nonNull)
+                .map(ReplacedLease::lease);
+        return Stream.concat(Stream.ofNullable(byId.get(id)), earlier)
+                .filter(pins::outlastsATerm)
+                .map(HeldLease::claims)
+                .reduce(Claims.NONE, Claims::max);
     }
 
     /** Before the batch's requests are answered. */

@@ -1,6 +1,8 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.admission.Message;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader has heard from another cell, and when it next writes to it. */
@@ -10,6 +12,10 @@ public final class Peer {
     private Message.@Nullable Gossip latest;
     private long heardAt;
     private boolean silent;
+    /** Its latest gossip that this leader has heard, or heard of. */
+    private Message.Sent known = Message.Sent.NOTHING;
+
+    private boolean usesRoom = true;
     private long sentAt = Timeline.LONG_AGO;
     private boolean urgent;
     private long offeredVersion;
@@ -41,18 +47,55 @@ public final class Peer {
 
     /** False if a later message has already been heard. */
     public boolean isNews(Message.Gossip gossip) {
-        return latest == null
-                || gossip.epoch() > latest.epoch()
-                || (gossip.epoch() == latest.epoch() && gossip.stamp() > latest.stamp());
+        return latest == null || nameOf(gossip).follows(nameOf(latest));
     }
 
-    public void heard(Message.Gossip gossip, long now) {
+    void heard(Message.Gossip gossip, long now) {
         if (latest != null && gossip.epoch() > latest.epoch()) {
             offerAgainAt = Timeline.LONG_AGO;
         }
         latest = gossip;
         heardAt = now;
         silent = false;
+        heardOf(nameOf(gossip));
+        Message.Status status = gossip.status();
+        usesRoom = isAny(gossip.asBorrower().need()) || (status != null && isAny(status.formerUse()));
+    }
+
+    void heardOf(Message.Sent gossip) {
+        known = gossip.follows(known) ? gossip : known;
+    }
+
+    Message.Sent known() {
+        return known;
+    }
+
+    /**
+     * Gossip of that cell's which came before this one last told its use. Null if no news from it could free any room here,
+     * or none is to be had.
+     */
+    Message.@Nullable Sent useToldAfter(int other) {
+        if (silent || !usesRoom) {
+            return null;
+        }
+        List<Message.Sent> byCell =
+                latest == null ? List.of() : latest.asBorrower().newerThan();
+        return byCell == null ? null : other < byCell.size() ? byCell.get(other) : Message.Sent.NOTHING;
+    }
+
+    /** See {@link Message.Offer#newerThan}. Null if it is silent, or does not say. */
+    Message.@Nullable Sent offeredAfter() {
+        return silent
+                ? null
+                : latest == null ? Message.Sent.NOTHING : latest.asOwner().newerThan();
+    }
+
+    private static Message.Sent nameOf(Message.Gossip gossip) {
+        return new Message.Sent(gossip.epoch(), gossip.stamp());
+    }
+
+    private static boolean isAny(long[] amounts) {
+        return Arrays.stream(amounts).anyMatch(amount -> amount > 0);
     }
 
     public void fellSilent() {

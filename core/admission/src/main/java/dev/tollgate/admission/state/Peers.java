@@ -15,13 +15,15 @@ public final class Peers {
 
     private final ResourceStates states;
     private final Timeline time;
+    private final long epoch;
     private final List<Peer> peers = new ArrayList<>();
     private final BitSet fencesProposed = new BitSet();
 
     private long latestVersion;
     private long catchUpUntil = Timeline.LONG_AGO;
 
-    Peers(ResourceStates states, Timeline time) {
+    Peers(ResourceStates states, Timeline time, long epoch) {
+        this.epoch = epoch;
         this.states = states;
         this.time = time;
         takeUpEstate();
@@ -68,6 +70,46 @@ public final class Peers {
     /** Whether it will be once all proposals have committed. */
     public boolean isFenced(int cell) {
         return states.ledger().fenced(cell) || fencesProposed.get(cell);
+    }
+
+    public void hear(Message.Gossip gossip) {
+        get(gossip.cell()).heard(gossip, time.now());
+        List<Message.Sent> earlier = gossip.asBorrower().newerThan();
+        for (Peer peer : peers) {
+            if (earlier != null && peer.cell < earlier.size()) {
+                peer.heardOf(earlier.get(peer.cell));
+            }
+        }
+    }
+
+    /** By cell, the latest gossip that is known to have been sent by now. */
+    public List<Message.Sent> known() {
+        return IntStream.rangeClosed(0, peers.size())
+                .mapToObj(cell ->
+                        cell == states.cell() ? Message.Sent.NOTHING : get(cell).known())
+                .toList();
+    }
+
+    /** Gossip of that cell's which came before every figure that this one has of the others' use of its resources. */
+    public Message.Sent useToldAfter(int cell) {
+        Message.Sent earliest = cell == states.cell()
+                ? new Message.Sent(epoch, Timeline.NEVER)
+                : get(cell).known();
+        for (Peer peer : peers) {
+            Message.Sent before = peer.cell == cell ? null : peer.useToldAfter(cell);
+            earliest = before != null && earliest.follows(before) ? before : earliest;
+        }
+        return earliest;
+    }
+
+    /**
+     * A stamp of this leader's. The figures of that owner's resources show each release that a cell which answers had
+     * made by then. It is {@link Timeline#NEVER} if no later figures are to be waited for.
+     */
+    public long useKnownSince(int owner) {
+        Message.Sent before =
+                owner == states.cell() ? useToldAfter(owner) : get(owner).offeredAfter();
+        return before == null ? Timeline.NEVER : before.epoch() == epoch ? before.stamp() : Timeline.LONG_AGO;
     }
 
     /** The cells that this leader hears. */

@@ -38,7 +38,8 @@ public final class Pins {
         ended.clear(owner);
         List<TermRequest.Pin> pins = new ArrayList<>();
         amounts.forEach((resource, byEnd) -> {
-            if (states.termOwnersOf(resource).contains(owner)) {
+            if (states.termOwnersOf(resource).contains(owner)
+                    || states.get(resource).resource().owner() == owner) {
                 byEnd.tailMap(clockMs, false)
                         .forEach((endMs, amount) -> pins.add(new TermRequest.Pin(resource, amount, endMs)));
             }
@@ -51,11 +52,13 @@ public final class Pins {
         return ended.get(owner);
     }
 
+    boolean outlastsATerm(HeldLease lease) {
+        return mayBeNeededBy(lease) && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS;
+    }
+
     void remove(@Nullable HeldLease lease) {
         count(lease, -1);
-        if (lease != null
-                && mayBeNeededBy(lease)
-                && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
+        if (lease != null && outlastsATerm(lease)) {
             for (int resource : lease.claims().resources()) {
                 states.termOwnersOf(resource).forEach(ended::set);
             }

@@ -3,6 +3,7 @@ package dev.tollgate.admission.state;
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ public final class ResourceState implements Cloneable {
     private int awaitedBy;
     private boolean ownerHolds;
 
+    // What an owner's hold needs of its borrowers. The owner's waiting room asks, and theirs tell it when their queries
+    // end.
+    private Message.@Nullable Sought sought;
+    private List<Message.Ending> endings = List.of();
+
     // From the probes.
     private long healthy = Long.MAX_VALUE;
     private long healthFellAt = Timeline.LONG_AGO;
@@ -52,11 +58,13 @@ public final class ResourceState implements Cloneable {
     private boolean ownerSilent;
     private boolean mayBeDraining;
     private long stranded;
+    private long tentative;
     private long overdraft;
 
     // Only in an overlay's copy: what counts as free whatever else holds, and whether there is nothing else.
     private long ownRoom;
     private boolean nothingElse;
+    private long mostYielded = Long.MAX_VALUE;
 
     ResourceState(int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange) {
         this.index = index;
@@ -120,6 +128,22 @@ public final class ResourceState implements Cloneable {
         return ownerHolds && awaitedBy == borrower ? 0 : held;
     }
 
+    public Message.@Nullable Sought sought() {
+        return sought;
+    }
+
+    /** Those of its borrowers if it is owned, and otherwise those that the owner has yet to be told. */
+    public List<Message.Ending> endings() {
+        return endings;
+    }
+
+    /** If it is borrowed, what would be free but for its owner's hold. */
+    public long yielded() {
+        return owned || ownerSilent || sought == null
+                ? 0
+                : Math.max(0, Math.min(Math.min(sought.amount(), mostYielded), attainable() - need()));
+    }
+
     public long lastBookedAt() {
         return lastBookedAt;
     }
@@ -161,7 +185,12 @@ public final class ResourceState implements Cloneable {
         return mayBeDraining;
     }
 
-    /** If it is owned, what is out with cells that do not answer. */
+    /** If it is owned, the part of the others' use that they give up if they are lent no more. */
+    public long tentative() {
+        return tentative;
+    }
+
+    /** The part of the others' use that may be idle, since the cells that hold it do not answer. */
     public long stranded() {
         return stranded;
     }
@@ -209,7 +238,7 @@ public final class ResourceState implements Cloneable {
     public long free() {
         return nothingElse && rule == LoanRule.SITE_OR_LINK
                 ? ownRoom
-                : Math.max(ownRoom, Math.min(capacity(), attainable() - need()));
+                : Math.max(ownRoom, Math.min(capacity(), attainable() - need() - yielded()));
     }
 
     /** Whether capacity or health has fallen below what is already earmarked. */
@@ -249,6 +278,14 @@ public final class ResourceState implements Cloneable {
         awaitedBy = byCell;
     }
 
+    public void setSought(Message.@Nullable Sought latest) {
+        sought = latest;
+    }
+
+    public void setEndings(List<Message.Ending> latest) {
+        endings = latest;
+    }
+
     public void setOwnerHolds(boolean holds) {
         if (ownerHolds != holds) {
             ownerHolds = holds;
@@ -269,14 +306,21 @@ public final class ResourceState implements Cloneable {
     }
 
     /** For a resource that the cell owns. */
-    public void setLent(long lent, long othersUse, long withSilentCells) {
-        stranded = withSilentCells;
+    public void setLent(long lent, long othersUse, long tentativeUse) {
+        if (tentative != tentativeUse) {
+            tentative = tentativeUse;
+            touch();
+        }
         setLoans(lent, Long.MAX_VALUE, othersUse, false);
     }
 
     /** The ceiling is the most of the loan that may take new work, or {@link Long#MAX_VALUE} for all of it. */
     public void setBorrowed(long borrowed, long ceiling, long othersUse, boolean silent) {
         setLoans(borrowed, ceiling, othersUse, silent);
+    }
+
+    public void setStranded(long amount) {
+        stranded = amount;
     }
 
     public void setOverdraft(long amount) {
@@ -338,6 +382,8 @@ public final class ResourceState implements Cloneable {
         try {
             ResourceState copy = (ResourceState) super.clone();
             copy.changed = false;
+            // The room that a replacement takes over never falls free.
+            copy.mostYielded = yielded();
             copy.onChange = state -> {
                 throw new IllegalStateException("A plan has changed its copy of " + state.resource.name());
             };

@@ -61,6 +61,11 @@ public record CellReport(
         replicas = requireNonNullElse(replicas, List.of());
     }
 
+    /** A cell may not have taken up the latest topology yet. */
+    boolean knows(int resource) {
+        return resource < reserved.length;
+    }
+
     /** With a cell that this leader does not know yet, it has had none. */
     Contact contact(int other) {
         for (Contact peer : peers) {

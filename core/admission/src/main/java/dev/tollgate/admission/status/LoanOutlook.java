@@ -22,7 +22,7 @@ public final class LoanOutlook {
         List<LoanView> loans = new ArrayList<>();
         for (int resource : estate.ownedBy(ledger.cell())) {
             long amount = ledger.loans().outstanding(resource, borrower);
-            if (amount > 0 && !estate.isLifted(resource)) {
+            if (amount > 0 && !estate.isLifted(resource) && !isBackWithItsHeir(ledger, resource, borrower)) {
                 loans.add(LoanView.fromOwner(
                         estate.resource(resource).name(),
                         estate.cells().get(ledger.cell()).name(),
@@ -45,9 +45,14 @@ public final class LoanOutlook {
         return Math.min(borrowed, Math.max(reserved, LoanRule.of(resource).standingShare(resource, estate)));
     }
 
+    private static boolean isBackWithItsHeir(LedgerView ledger, int resource, int borrower) {
+        Terms.Granted term = ledger.loans().terms().grantedTo(borrower);
+        return term != null && term.isSignedOver(resource) && ledger.custody().isDrained(resource);
+    }
+
     private static @Nullable Returns returns(LedgerView ledger, int resource, int borrower, long amount) {
         Terms.Granted term = ledger.loans().terms().grantedTo(borrower);
-        if (term == null) {
+        if (term == null || term.isSignedOver(resource)) {
             return null;
         }
         long nowMs = ledger.clockMs();

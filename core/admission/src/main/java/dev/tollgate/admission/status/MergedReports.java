@@ -123,14 +123,14 @@ final class MergedReports {
         long idle = 0;
         long held = 0;
         for (CellReport report : reports) {
-            if (knows(report, index)) {
+            if (report.knows(index)) {
                 reserved += report.reserved()[index];
                 idle += Math.max(0, usable(report, index) - report.reserved()[index]);
                 held += report.held()[index];
             }
         }
         CellReport owner = byCell.get(estate.resource(index).owner());
-        return owner != null && knows(owner, index)
+        return owner != null && owner.knows(index)
                 ? fromOwner(index, owner, held)
                 : withoutOwner(index, reserved, idle, held);
     }
@@ -141,7 +141,7 @@ final class MergedReports {
         long possible = owner.reserved()[index] + lentOut[index];
         long reserved = stranded[index];
         for (CellReport report : reports) {
-            reserved += knows(report, index) && hears(owner, report) ? report.reserved()[index] : 0;
+            reserved += report.knows(index) && hears(owner, report) ? report.reserved()[index] : 0;
         }
         reserved = Math.min(possible, reserved);
         return new ResourceView(
@@ -162,7 +162,7 @@ final class MergedReports {
     private ResourceView withoutOwner(int index, long reservedHere, long idleHere, long held) {
         Resource resource = estate.resource(index);
         Witness witness = witnesses.get(resource.owner());
-        @Nullable CellReport last = witness != null && knows(witness.report, index) ? witness.report : null;
+        @Nullable CellReport last = witness != null && witness.report.knows(index) ? witness.report : null;
         long lastHeard = last == null ? 0 : last.usedByOthers()[index] + last.reserved()[index];
         long reserved = Math.max(reservedHere, Math.min(resource.capacity(), lastHeard));
         return new ResourceView(
@@ -202,11 +202,6 @@ final class MergedReports {
     /** If not, all that it has borrowed is counted already, as stranded. */
     private static boolean hears(CellReport owner, CellReport borrower) {
         return !owner.contact(borrower.cell()).silent();
-    }
-
-    /** A cell may not have taken up the latest topology yet. */
-    private static boolean knows(CellReport report, int resource) {
-        return resource < report.reserved().length;
     }
 
     private String nameOf(int cell) {

@@ -172,8 +172,9 @@ public final class Problems {
         return found;
     }
 
+    /** A report from before the site moved has no entry under its new index. */
     private static boolean answers(Estate estate, CellReport report, int site) {
-        return report.reachable()[estate.compute(site)];
+        return report.knows(estate.compute(site)) && report.reachable()[estate.compute(site)];
     }
 
     static String number(double value) {

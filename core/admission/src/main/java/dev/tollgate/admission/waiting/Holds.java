@@ -33,6 +33,8 @@ final class Holds {
         Claims leftToOwners = Claims.NONE;
 
         long start;
+        /** Those on which it was judged by the borrowers' own word, and so may ask them for room. */
+        Claims soughtOfBorrowers = Claims.NONE;
         /** What those that go before it in the line may still take. */
         double passingCores;
 
@@ -48,6 +50,8 @@ final class Holds {
     private final FairOrder order;
     private final Map<Integer, Hold> byResource = new HashMap<>();
     private final Map<Attempt, Hold> byHolder = new LinkedHashMap<>();
+    /** By owned resource, until when a query waits whose hold depends on the borrowers' queries. */
+    private final Map<Integer, Long> askedUntil = new HashMap<>();
 
     Holds(ResourceStates states, Timeline time, RunningQueries running, FairOrder order) {
         this.states = states;
@@ -59,6 +63,7 @@ final class Holds {
     /** Makes, renews or ends the hold of a query that was refused. It must fit in time, afford that, and be worth it. */
     void consider(Attempt attempt, List<Decision.Blocker> blockers, Function<Room, Claims> plan) {
         Hold old = byHolder.get(attempt);
+        blockers.forEach(blocker -> askTheBorrowers(states.named(blocker.resource()), attempt));
         if (old == null && blockers.stream().noneMatch(blocker -> couldHelp(attempt, blocker))) {
             return;
         }
@@ -87,7 +92,13 @@ final class Holds {
         if (lacksAny
                 && isWorthIt(attempt, new Forecast(start, cost))
                 && plan.apply(states.without(withTheirSites(lacking, claims))).size() > 0) {
-            take(old != null ? old : new Hold(attempt), needs, start);
+            Claims leftToOwners = needs.map((resource, amount) -> isLeftToOwner(
+                            states.get(resource),
+                            lacking.amountOf(resource) - states.get(resource).held(),
+                            attempt)
+                    ? amount
+                    : 0);
+            take(old != null ? old : new Hold(attempt), needs, leftToOwners, start);
         }
     }
 
@@ -119,19 +130,51 @@ final class Holds {
     Attempt review(ResourceState state) {
         Hold hold = byResource.get(state.index);
         if (hold == null) {
+            seek(state, null, 0);
             return null;
         }
         long wanted = hold.needs.amountOf(state.index) - running.releasedBy(state, hold.start);
-        boolean declined = hold.leftToOwners.amountOf(state.index) > 0 && !state.ownerHolds();
+        Message.Sought other = state.owned ? null : state.sought();
+        boolean declined = (hold.leftToOwners.amountOf(state.index) > 0 && !state.ownerHolds())
+                || (other != null && other.amount() > 0);
         long held = declined ? 0 : Math.max(0, Math.min(wanted, unreserved(state)));
         if (!state.owned) {
             state.setAwaited(wishOf(hold.holder, state, Math.max(0, wanted - held)), states.cell());
         }
+        seek(state, hold.holder, hold.soughtOfBorrowers.amountOf(state.index) > 0 ? wanted - held : 0);
         if (held != state.held()) {
             state.setHeld(held);
         }
         Claims lacking = hold.needs.map((resource, amount) -> amount - unreserved(states.get(resource)));
         return lacking.size() == 0 ? hold.holder : null;
+    }
+
+    private void askTheBorrowers(ResourceState state, Attempt waiter) {
+        if (state.owned && state.usedByOthers() > 0) {
+            askedUntil.merge(
+                    state.index, Math.min(waiter.waitsUntil, time.now() + WaitingRules.LONGEST_ASKING), Math::max);
+            if (state.sought() == null) {
+                seek(state, null, 0);
+            }
+            states.poolsOpenTo(states.estate().rulesOf(waiter.query.tenant()), state)
+                    .forEach(pool -> askTheBorrowers(pool, waiter));
+        }
+    }
+
+    /** Says what the borrowers of an owned resource are to be told. */
+    private void seek(ResourceState state, @Nullable Attempt holder, long lacking) {
+        Long until = askedUntil.isEmpty() ? null : askedUntil.get(state.index);
+        if (until == null) {
+            return;
+        }
+        if (holder != null) {
+            state.setSought(new Message.Sought(state.line, Math.max(0, lacking), holder.value, allowanceOf(holder)));
+        } else if (time.now() <= until) {
+            state.setSought(new Message.Sought(state.line, 0, 0, 0));
+        } else {
+            askedUntil.remove(state.index);
+            state.setSought(null);
+        }
     }
 
     private Message.Awaited wishOf(Attempt holder, ResourceState state, long amount) {
@@ -144,9 +187,10 @@ final class Holds {
     void considerFor(Attempt standIn, ResourceState state, long amount) {
         Hold old = byHolder.get(standIn);
         giveBack(standIn);
+        askTheBorrowers(state, standIn);
         Forecast forecast = running.forecast(state, amount - unreserved(state), standIn);
         if (isOpenTo(standIn, state) && isWorthIt(standIn, forecast)) {
-            take(old != null ? old : new Hold(standIn), Claims.of(state.index, amount), forecast.at());
+            take(old != null ? old : new Hold(standIn), Claims.of(state.index, amount), Claims.NONE, forecast.at());
         }
     }
 
@@ -172,7 +216,9 @@ final class Holds {
 
     long freeFor(Attempt attempt, ResourceState state) {
         Hold hold = state.held() == 0 ? null : byResource.get(state.index);
-        return hold != null && lends(hold, attempt) ? unreserved(state) : state.free();
+        return hold != null && lends(hold, attempt)
+                ? unreserved(state)
+                : state.free() + OwnersHolds.lentTo(attempt, state);
     }
 
     /** Call it before the claims count against the room. */
@@ -211,9 +257,11 @@ final class Holds {
         return held;
     }
 
-    private void take(Hold hold, Claims needs, long start) {
+    private void take(Hold hold, Claims needs, Claims leftToOwners, long start) {
         hold.needs = needs;
-        hold.leftToOwners = needs.map((resource, amount) -> isLeftToOwner(states.get(resource)) ? amount : 0);
+        hold.leftToOwners = leftToOwners;
+        hold.soughtOfBorrowers =
+                needs.map((resource, amount) -> RunningQueries.knowsTheBorrowers(states.get(resource)) ? amount : 0);
         hold.start = start;
         byHolder.put(hold.holder, hold);
         for (int resource : needs.resources()) {
@@ -232,16 +280,20 @@ final class Holds {
         long missing = blocker.needed() - blocker.free();
         return missing > 1
                 && isOpenTo(attempt, state)
-                && blocker.needed() > running.nextRelease(state)
+                && blocker.needed() > running.nextRelease(state, attempt.waitsUntil)
                 && isWorthIt(attempt, forecast(state, missing - state.held(), attempt));
     }
 
     private Forecast forecast(ResourceState state, long lacking, Attempt attempt) {
-        return running.forecast(state, isLeftToOwner(state) ? 0 : lacking, attempt);
+        return running.forecast(state, isLeftToOwner(state, lacking, attempt) ? 0 : lacking, attempt);
     }
 
-    private boolean isLeftToOwner(ResourceState state) {
-        return !state.owned && running.nextRelease(state) == 0;
+    /** That this cell's own queries end too late says nothing of the others'. */
+    private boolean isLeftToOwner(ResourceState state, long lacking, Attempt attempt) {
+        return !state.owned
+                && (running.nextRelease(state, Timeline.NEVER) == 0
+                        || (state.usedByOthers() > 0
+                                && running.forecast(state, lacking, attempt).at() > attempt.waitsUntil));
     }
 
     private static boolean isWorthIt(Attempt attempt, Forecast forecast) {
@@ -260,13 +312,17 @@ final class Holds {
 
     private boolean lends(Hold hold, Attempt attempt) {
         Attempt holder = hold.holder;
-        if (attempt == holder || attempt.value > allowanceOf(holder)) {
+        if (attempt == holder || outranks(attempt, holder.value, allowanceOf(holder))) {
             return true;
         }
         // A hold is no way to jump the line, but those of no higher value cannot pass it for ever.
         return attempt.hasPlaceInLine()
                 && (attempt.value > holder.value
                         || (attempt.query.cores() <= hold.passingCores && order.goesBefore(attempt, holder)));
+    }
+
+    static boolean outranks(Attempt attempt, double holdersValue, double allowance) {
+        return attempt.value > allowance || (attempt.mayWait() && attempt.value > holdersValue);
     }
 
     private Claims heldBy(Hold hold) {

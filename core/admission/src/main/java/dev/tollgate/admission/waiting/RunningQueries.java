@@ -1,5 +1,6 @@
 package dev.tollgate.admission.waiting;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
- * It does not know the queries of other cells, and takes them to be like its own.
+ * It takes other cells' queries to be like its own, unless they have told it of them.
  */
 final class RunningQueries {
     /**
@@ -61,7 +62,12 @@ final class RunningQueries {
         }
     }
 
-    private record End(Running query, long at, long amount) {}
+    /** Its query is null if it is another cell's. */
+    private record End(@Nullable Running query, long at, long amount, double value, double valuePerS) {
+        End(Running query, long at, long amount) {
+            this(query, at, amount, query.value, query.valuePerS);
+        }
+    }
 
     private static final Comparator<End> EARLIEST = Comparator.comparingLong(End::at);
 
@@ -164,7 +170,7 @@ final class RunningQueries {
         if (lacking <= 0) {
             return new Forecast(time.now(), 0);
         }
-        List<End> ends = endsOn(state);
+        List<End> ends = withTheBorrowers(endsOn(state), state);
         if (ends.isEmpty()) {
             return new Forecast(endIfStartedNow(asker.expectedS), asker.value);
         }
@@ -175,8 +181,8 @@ final class RunningQueries {
         double valuePerS = 0;
         for (End end : ends) {
             freed += scale * end.amount;
-            value += end.query.value;
-            valuePerS += end.query.valuePerS;
+            value += end.value;
+            valuePerS += end.valuePerS;
             if (freed + 1 >= lacking) {
                 long wait = Math.max(0, end.at - time.now());
                 double others = Math.max(scale - 1, states.estate().cellCount() > 1 ? 1 : 0);
@@ -188,10 +194,43 @@ final class RunningQueries {
         return new Forecast(Timeline.NEVER, value);
     }
 
-    /** How much of the resource the next query to end will free. */
-    long nextRelease(ResourceState state) {
+    private List<End> withTheBorrowers(List<End> own, ResourceState state) {
+        if (!knowsTheBorrowers(state)) {
+            return own;
+        }
+        List<End> all = new ArrayList<>(own);
+        state.endings()
+                .forEach(told -> all.add(
+                        new End(null, endIfStartedNow(told.inS()), told.amount(), told.value(), told.valuePerS())));
+        all.sort(EARLIEST);
+        return all;
+    }
+
+    static boolean knowsTheBorrowers(ResourceState state) {
+        return state.owned && !state.endings().isEmpty();
+    }
+
+    /** For the resource's owner. Times within a quarter of each other count as one, so there are few however many queries run. */
+    List<Message.Ending> endingsOn(ResourceState state) {
+        List<Message.Ending> endings = new ArrayList<>();
+        double lumpedUntilS = -1;
+        for (End end : endsOn(state)) {
+            double inS = (double) Math.max(0, end.at - time.now()) / Timeline.SECOND;
+            Message.Ending ending = new Message.Ending(inS, end.amount, end.value, end.valuePerS);
+            if (inS > lumpedUntilS) {
+                lumpedUntilS = 1.25 * inS + 0.1;
+                endings.add(ending);
+            } else {
+                endings.add(endings.remove(endings.size() - 1).plus(ending));
+            }
+        }
+        return endings;
+    }
+
+    /** How much of the resource the next query to end will free, if it ends by then. */
+    long nextRelease(ResourceState state, long by) {
         List<End> ends = endsOn(state);
-        return ends.isEmpty() ? 0 : ends.get(0).amount;
+        return ends.isEmpty() || ends.get(0).at > by ? 0 : ends.get(0).amount;
     }
 
     /** How much of the resource this cell's queries will have freed by then. */
@@ -224,7 +263,7 @@ final class RunningQueries {
     private List<End> endsOn(ResourceState state) {
         forgetOldEnds();
         List<End> ends = endsByResource.computeIfAbsent(state.index, this::gatherEnds);
-        ends.removeIf(end -> end.query.ended);
+        ends.removeIf(end -> end.query != null && end.query.ended);
         return ends;
     }
 

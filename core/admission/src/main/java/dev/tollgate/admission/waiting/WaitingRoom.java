@@ -9,12 +9,12 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Resource;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +42,15 @@ public final class WaitingRoom {
     private final FairOrder order;
     private final Holds holds;
     private final BorrowersHolds borrowersHolds;
+    private final OwnersHolds ownersHolds;
     private final CheaperLater cheaperLater;
     private final Consumer<Attempt> onTimeUp;
 
     private final Map<Attempt, Stay> stays = new HashMap<>();
     private final Map<Integer, WaitingLine> lines = new HashMap<>();
+    /** By site, those that would have to send their data there. Many cannot, so their vain plans must not end the others' offer. */
+    private final Map<Integer, WaitingLine> linesFromAfar = new HashMap<>();
+
     private final Set<WaitingLine> offering = new LinkedHashSet<>();
     private final Set<Attempt> cutOff = new LinkedHashSet<>();
     /** Those that are to be planned whatever is free. */
@@ -63,13 +68,14 @@ public final class WaitingRoom {
         order = new FairOrder(running::workWith);
         holds = new Holds(states, time, running, order);
         borrowersHolds = new BorrowersHolds(time, holds);
+        ownersHolds = new OwnersHolds(states, time, running);
         cheaperLater = new CheaperLater(context, running);
         due = new RankedQueue(order);
     }
 
     /** The held room that the query may be planned on. */
     public Claims lentTo(Attempt attempt) {
-        return holds.lentTo(attempt);
+        return holds.lentTo(attempt).max(ownersHolds.lentTo(attempt));
     }
 
     /**
@@ -92,9 +98,12 @@ public final class WaitingRoom {
             lastOffering.offeredInVain();
         }
         Map<WaitingLine, Long> missing = new LinkedHashMap<>();
-        missingIn(attempt, refusal)
-                .forEach((state, amount) ->
-                        withItsPools(state, attempt).forEach(each -> missing.putIfAbsent(lineOf(each), amount)));
+        Map<ResourceState, Long> near = missingIn(attempt, refusal);
+        near.forEach((state, amount) ->
+                withItsPools(state, attempt).forEach(each -> missing.putIfAbsent(lineOf(each, lines), amount)));
+        missingElsewhere(attempt, refusal, near.keySet())
+                .forEach((state, amount) -> withItsPools(state, attempt)
+                        .forEach(each -> missing.putIfAbsent(lineOf(each, linesFromAfar), amount)));
         if (attempt.waits++ == 0) {
             order.join(attempt);
         }
@@ -153,17 +162,42 @@ public final class WaitingRoom {
         return missing;
     }
 
-    /** What is free of a site also changes with other tenants' use of their guarantees, which is nothing to this query. */
-    private List<ResourceState> withItsPools(ResourceState state, Attempt attempt) {
-        String site = state.resource().name();
-        TenantLimit tenant = states.estate().rulesOf(attempt.query.tenant());
-        if (states.poolsOf(state).isEmpty()) {
-            return List.of(state);
+    /** The other full sites at which a query that lacks cores may run. */
+    private Map<ResourceState, Long> missingElsewhere(
+            Attempt attempt, Decision.Rejection refusal, Set<ResourceState> near) {
+        Map<ResourceState, Long> missing = new LinkedHashMap<>();
+        if (!refusal.reason().equals(Reasons.NO_CAPACITY)
+                || near.stream().noneMatch(state -> state.resource().kind() == Resource.Kind.COMPUTE)) {
+            return missing;
         }
-        ResourceState shared = states.named(Guarantees.sharedPool(site));
-        return tenant.guaranteedCores().containsKey(site)
-                ? List.of(state, shared, states.named(Guarantees.ownPool(site, tenant.name())))
-                : List.of(state, shared);
+        Estate estate = states.estate();
+        for (int index = 0;
+                index < estate.siteCount() && near.size() + missing.size() < WaitingRules.MOST_LINES;
+                index++) {
+            ResourceState site = states.get(estate.compute(index));
+            String name = estate.site(index).name();
+            if (near.contains(site) || !allows(attempt.query.computeSites(), name)) {
+                continue;
+            }
+            long free = holds.freeFor(attempt, site);
+            attempt.query.inputs().stream()
+                    .filter(input -> allows(input.allowedSites(), name))
+                    .mapToLong(input -> (long) (1000 * input.cores()) - free)
+                    .filter(lacking -> lacking > 0)
+                    .min()
+                    .ifPresent(lacking -> missing.put(site, lacking));
+        }
+        return missing;
+    }
+
+    private static boolean allows(@Nullable List<String> sites, String site) {
+        return sites == null || sites.contains(site);
+    }
+
+    /** What is free of a site also changes with other tenants' use of their guarantees, which is nothing to this query. */
+    private Stream<ResourceState> withItsPools(ResourceState state, Attempt attempt) {
+        return Stream.concat(
+                Stream.of(state), states.poolsOpenTo(states.estate().rulesOf(attempt.query.tenant()), state).stream());
     }
 
     public void remove(Attempt attempt) {
@@ -213,12 +247,20 @@ public final class WaitingRoom {
     public void review(ResourceState state) {
         if (state.owned) {
             borrowersHolds.review(state);
+        } else {
+            ownersHolds.review(state);
         }
         Attempt holder = holds.review(state);
         if (holder != null && stays.containsKey(holder)) {
             due.add(holder);
         }
-        WaitingLine line = stays.isEmpty() ? null : lines.get(state.index);
+        if (!stays.isEmpty()) {
+            offerTo(lines.get(state.index));
+            offerTo(linesFromAfar.get(state.index));
+        }
+    }
+
+    private void offerTo(@Nullable WaitingLine line) {
         if (line != null && line.review()) {
             offering.add(line);
         }
@@ -227,10 +269,9 @@ public final class WaitingRoom {
     /** No room falls free under an index that a move has closed, so its line is planned again, and joins the new one's. */
     public void takeUpEstate() {
         for (Ownership.Move move : states.estate().moves()) {
-            WaitingLine closed = lines.remove(move.from());
-            if (closed != null) {
-                closed.attempts().forEach(due::add);
-            }
+            Stream.of(lines, linesFromAfar)
+                    .flatMap(byResource -> Stream.ofNullable(byResource.remove(move.from())))
+                    .forEach(closed -> closed.attempts().forEach(due::add));
         }
     }
 
@@ -290,7 +331,7 @@ public final class WaitingRoom {
         return WaitingRules.TICK + Math.max(usual, fair);
     }
 
-    private WaitingLine lineOf(ResourceState state) {
-        return lines.computeIfAbsent(state.index, resource -> new WaitingLine(state, order, holds));
+    private WaitingLine lineOf(ResourceState state, Map<Integer, WaitingLine> byResource) {
+        return byResource.computeIfAbsent(state.index, resource -> new WaitingLine(state, order, holds));
     }
 }

@@ -23,13 +23,15 @@ final class WaitingRules {
     /** Prices forget in about this time, so a plan that is older says little. */
     static final long LONGEST_NAP = 20 * Timeline.SECOND;
 
+    /** Borrowers say when their queries end for this long after a plan that needed to know. It outlasts a usual nap. */
+    static final long LONGEST_ASKING = 5 * LONGEST_NAP;
     /** A crowd naps longer, so that it takes one part in this many of the leader's time. */
     static final int NAP_PER_PLANNING_TIME = 20;
 
     /** What a plan is taken to cost at least, which makes that 100 plans a second. */
     static final long LEAST_PLANNING_TIME = Timeline.MILLISECOND / 2;
 
-    /** A query stands in the lines of its blockers, and of other copies up to this many in all. */
+    /** A query stands in the lines of its blockers, and of other full sites up to this many in all. */
     static final int MOST_LINES = 32;
 
     /** A release is offered until this many plans have failed. */

@@ -100,7 +100,7 @@ class HandoverTest {
 
     private void hear(int cell, long use, long bound) {
         Message.Status status =
-                new Message.Status(null, 0, null, new long[] {use}, new long[] {bound}, null, null, null, null);
+                new Message.Status(null, 0, null, new long[] {use}, new long[] {bound}, null, null, null, null, null);
         heard.put(cell, new Message.Gossip(cell, 1, 1, 2, null, List.of(), null, null, null, status));
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.placement.flow;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Decision.Blocker;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the resources of which a change could help a refused query, the worst first. */
 final class Blockers {
-    private static final int MOST = 16;
     /** A resource that adds less than this share of a query's excess cost is not worth waiting for. */
     private static final double NOTABLE_SHARE = 0.05;
 
@@ -132,7 +132,7 @@ final class Blockers {
         for (List<Weighed> found : groups) {
             found.sort(Comparator.comparingDouble(one -> -one.weight));
             for (Weighed one : found) {
-                if (byName.size() < MOST) {
+                if (byName.size() < Decision.Rejection.MAX_BLOCKERS) {
                     byName.putIfAbsent(one.blocker.resource(), one.blocker);
                 }
             }

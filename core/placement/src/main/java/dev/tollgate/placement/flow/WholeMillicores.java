@@ -29,11 +29,42 @@ final class WholeMillicores {
         return inSteps(WholeMillicores::commonSteps, flow, demand, room, tally);
     }
 
+    /** Likewise, however few such steps there are. That can move much of an input, so the result must be priced again. */
+    static List<Flow.Part> inCoarseSteps(
+            List<Flow.Part> flow, FlowDemand demand, AvailableCapacity room, FlowTotals tally) {
+        List<Flow.Part> parts = new ArrayList<>(withWholeKbps(flow, demand, room, tally));
+        double[] cut = new double[demand.commodities.length];
+        parts.replaceAll(part -> {
+            Commodity input = demand.commodities[part.column().input];
+            long steps = commonDivisor(input);
+            double share = input.millicores() >= 1 && steps < FEWEST_STEPS
+                    ? Math.floor(part.share() * steps + NOISE) / steps
+                    : part.share();
+            cut[part.column().input] += part.share() - share;
+            return new Flow.Part(part.column(), share);
+        });
+        tally.of(parts);
+        for (int input = 0; input < cut.length; input++) {
+            long steps = commonDivisor(demand.commodities[input]);
+            for (long left = Math.round(cut[input] * steps); left > 0; left--) {
+                if (!handBack(1.0 / steps, input, parts, demand, room, tally)) {
+                    return flow;
+                }
+            }
+        }
+        parts.removeIf(part -> part.share() == 0);
+        return parts;
+    }
+
     private static double commonSteps(Commodity input) {
-        long steps = BigInteger.valueOf(Math.round(input.millicores()))
+        long steps = commonDivisor(input);
+        return steps < FEWEST_STEPS ? input.millicores() : steps;
+    }
+
+    private static long commonDivisor(Commodity input) {
+        return BigInteger.valueOf(Math.round(input.millicores()))
                 .gcd(BigInteger.valueOf(Math.round(input.kbps())))
                 .longValue();
-        return steps < FEWEST_STEPS ? input.millicores() : steps;
     }
 
     private static List<Flow.Part> inSteps(

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.CellReport;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.LoanView;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
@@ -111,6 +113,27 @@ class CapacityViewTest {
         return Integer.parseInt(said.group(1));
     }
 
+    @Test
+    void aReportOfACutLinkMergesAfterTheSiteAtItsEndHasMoved() {
+        cutOffAp();
+        List<CellReport> earlier = reports(NA, EU);
+        Estate before = stage.world.group(NA).books().estate();
+        stage.world.network().heal();
+        Assignment move = new Assignment(false, List.of("ap0", "ap1", "ap2", "ap3"), List.of(), null, null);
+        ask(NA, new Request.Assign("eu", move, before.charter().version()));
+        Estate after = stage.world.group(NA).books().estate();
+
+        assertThat(CellReport.merge(after, earlier).problems())
+                .extracting(Problem::message)
+                .contains("The cell ap does not answer.");
+    }
+
+    private List<CellReport> reports(int... cells) {
+        return IntStream.of(cells)
+                .mapToObj(cell -> stage.world.group(cell).leader().peek())
+                .toList();
+    }
+
     private long strandedAtEu1() {
         return view(NA, EU).resources().stream()
                 .filter(resource -> resource.name().equals("eu1"))
@@ -127,11 +150,7 @@ class CapacityViewTest {
     }
 
     private CapacityView view(int... cells) {
-        return CellReport.merge(
-                stage.world.group(cells[0]).books().estate(),
-                IntStream.of(cells)
-                        .mapToObj(cell -> stage.world.group(cell).leader().peek())
-                        .toList());
+        return CellReport.merge(stage.world.group(cells[0]).books().estate(), reports(cells));
     }
 
     private void cutOffAp() {

@@ -9,6 +9,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.testing.KnownBug;
@@ -93,9 +94,8 @@ class CosignersTest {
     void aResizeLosesNoPromiseToAnEarlierHeirThatIsAway(int cores, int leaseS, int awayS) {
         String old = regions.admit(regions.pinned(NA, "eu1", 10).withLeaseS(600));
         regions.move(AP, List.of("eu1"), List.of(), null);
-        regions.move(EU, List.of("eu1"), List.of(), null);
         regions.renew(old);
-        regions.stage.world.group(AP).stop();
+        moveBackAndLoseTheFirstHeirBeforeItIsLeft();
         regions.stage.runFor(awayS);
 
         String next = regions.admit(
@@ -108,9 +108,8 @@ class CosignersTest {
     void norAtAFullSite(int leaseS) {
         String old = regions.admit(regions.pinned(NA, "eu1", 320).withLeaseS(600));
         regions.move(AP, List.of("eu1"), List.of(), null);
-        regions.move(EU, List.of("eu1"), List.of(), null);
         regions.renew(old);
-        regions.stage.world.group(AP).stop();
+        moveBackAndLoseTheFirstHeirBeforeItIsLeft();
         regions.stage.runFor(100);
 
         QueryRecord next =
@@ -119,21 +118,35 @@ class CosignersTest {
         assertThat(regions.keeps(next.mayRun() ? next.id() : old, 200)).isTrue();
     }
 
-    @Test
-    @KnownBug("NEW231")
-    void aShrinkJustAfterItsOwnerIsLostKeepsItsPromise() {
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 2, 8})
+    void aShrinkJustAfterItsOwnerIsLostKeepsItsPromise(double afterS) {
         String old = regions.admit(regions.pinned(NA, "ap1", 10).withLeaseS(600));
         regions.renew(old);
         regions.stage.runFor(1);
         regions.stage.world.group(AP).stop();
-        regions.stage.runFor(2);
+        regions.stage.runFor(afterS);
 
         String next = regions.admit(regions.pinned(NA, "ap1", 5).withLeaseS(600).withReplaces(old));
+
         assertThat(regions.keeps(next, 200)).as("the lease goes on").isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"12, 600", "5, 30"})
+    void aResizeThatASilentOwnerWouldHaveToPinIsRefused(int cores, int leaseS) {
+        String old = regions.admit(regions.pinned(NA, "ap1", 10).withLeaseS(600));
+        regions.stage.runFor(1);
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(2);
+
+        assertThat(regions.reasonFor(
+                        regions.pinned(NA, "ap1", cores).withLeaseS(leaseS).withReplaces(old)))
+                .isEqualTo(Reasons.UNREACHABLE);
+        assertThat(regions.keeps(old, 200)).as("the lease goes on").isTrue();
+    }
+
     @Test
-    @KnownBug("NEW218")
     void anEarlierHeirThatIsAwayEndsNoLease() {
         String id = regions.admit(regions.pinned(NA, "eu1", 10).withLeaseS(30));
         regions.move(AP, List.of("eu1"), List.of(), null);
@@ -183,6 +196,28 @@ class CosignersTest {
 
         assertThat(regions.keeps(id, 150)).isTrue();
         assertThat(regions.fits(regions.pinned(AP, "ap1", 61))).isFalse();
+    }
+
+    private void moveBackAndLoseTheFirstHeirBeforeItIsLeft() {
+        int closed = regions.estate().resourceIndex("eu1");
+        ReplicaGroup first = regions.stage.world.group(AP);
+        Assignment move = new Assignment(false, List.of("eu1"), List.of(), null, null);
+        regions.stage
+                .world
+                .group(NA)
+                .leader()
+                .request(
+                        new Request.Assign(
+                                "eu", move, regions.estate().charter().version()),
+                        answer -> {});
+        for (int steps = 0; steps < 300 && first.books().estate().isOpen(closed); steps++) {
+            regions.stage.runFor(0.01);
+        }
+        regions.stage.runFor(0.1); // It says that it has the move.
+        first.stop();
+        regions.stage.runFor(1);
+        assertThat(regions.stage.world.group(NA).books().loans().terms().inheritedBy(AP))
+                .isNotEmpty();
     }
 
     private void loseBothAndFenceTheLender() {

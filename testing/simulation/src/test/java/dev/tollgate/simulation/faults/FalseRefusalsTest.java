@@ -6,17 +6,21 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.simulation.ThreeContinents;
-import dev.tollgate.testing.KnownBug;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rejection is final, so its reason must be true, also when the cell could not find out in time. */
 class FalseRefusalsTest {
     @Test
-    @KnownBug("KN31")
     void idleRoomThatIsOnLoanFarAwayIsNotCalledFull() {
         Regions regions = withRoundTrips(800);
         regions.complete(regions.admit(regions.pinned(EU, "na1", 1)));
@@ -24,25 +28,78 @@ class FalseRefusalsTest {
 
         assertThat(regions.reasonFor(regions.pinned(AP, "na1", 320)))
                 .as("at an idle site")
-                .isNotEqualTo(Reasons.NO_CAPACITY);
+                .isEqualTo(Reasons.UNREACHABLE);
     }
 
-    @Test
-    @KnownBug("KN33")
-    void roomWhoseReleaseWasAcknowledgedIsNotCalledFullWhileGossipIsSlow() {
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 0", "1, 2"})
+    void roomWhoseReleaseWasAcknowledgedIsNotCalledFullWhileGossipIsSlow(int holder, int asker) {
         Regions regions = new Regions();
-        String held = regions.admit(regions.pinned(EU, "na1", 320));
+        String held = regions.admit(regions.pinned(holder, "na1", 320));
         regions.stage.world.setNewsLateness(Scheduler.SECOND);
         regions.stage.runFor(3);
         regions.complete(held);
 
-        assertThat(regions.reasonFor(regions.pinned(NA, "na1", 320)))
+        assertThat(regions.reasonFor(regions.pinned(asker, "na1", 320)))
                 .as("at a freed site")
-                .isNotEqualTo(Reasons.NO_CAPACITY);
+                .isIn("admitted", Reasons.UNREACHABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "2, 0", "0, 10", "2, 10"})
+    void roomThatACellReleasedWhileCutOffIsNotCalledFull(int asker, int afterS) {
+        Regions regions = new Regions();
+        String held = regions.admit(regions.pinned(EU, "na1", 320));
+        regions.cutOff(EU);
+        regions.complete(held);
+        regions.stage.runFor(afterS);
+
+        assertThat(regions.reasonFor(regions.pinned(asker, "na1", 320))).isEqualTo(Reasons.UNREACHABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NA, AP})
+    void aSiteThatIsFullWhateverASilentCellHoldsIsCalledFull(int asker) {
+        Regions regions = new Regions();
+        regions.admit(regions.pinned(EU, "na1", 10));
+        regions.admit(regions.pinned(NA, "na1", 300));
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(10);
+
+        assertThat(regions.reasonFor(regions.pinned(asker, "na1", 21))).isEqualTo(Reasons.NO_CAPACITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"site", "site with a guarantee", "quota"})
+    void ofThreeCellsThatRaceForTheLastRoomOneIsAdmitted(String what) {
+        boolean quota = what.equals("quota");
+        Regions regions = new Regions(
+                quota
+                        ? new TenantLimit("default", 310.0, null, null)
+                        : Regions.guaranteed("other", what.equals("site") ? "na2" : "na1", 10));
+        regions.admit(regions.pinned(NA, "na1", what.equals("site") ? 300 : 290).withLeaseS(3600));
+        for (int race = 0; race < 40; race++) {
+            regions.fits(regions.pinned(EU, "na1", 2));
+            regions.fits(regions.pinned(AP, "na1", 2));
+            regions.stage.runFor(2);
+            List<Query> rivals = Stream.of(NA, EU, AP)
+                    .map(cell -> regions.pinned(cell, "na1", 20))
+                    .toList();
+            for (Query rival : rivals) {
+                regions.stage.scheduler.after(
+                        regions.stage.dice.below(1 + race * 5000), () -> regions.stage.submit(rival));
+            }
+            regions.stage.runFor(3);
+
+            assertThat(rivals)
+                    .as("race " + race)
+                    .filteredOn(rival -> regions.read(rival.id()).mayRun())
+                    .hasSize(1);
+            rivals.forEach(rival -> regions.complete(rival.id()));
+        }
     }
 
     @Test
-    @KnownBug("W29")
     void aTenantThatUsesNothingIsNotOverItsQuotaAtItsCutOffOwner() {
         Regions regions = new Regions(new TenantLimit("default", 90.0, null, null));
         int owner = regions.ownerOf("cores:default");
@@ -53,7 +110,31 @@ class FalseRefusalsTest {
 
         assertThat(regions.reasonFor(regions.pinned(owner, site, 5)))
                 .as("5 cores of 90")
-                .isNotEqualTo(Reasons.OVER_QUOTA);
+                .isEqualTo(Reasons.UNREACHABLE);
+        assertThat(regions.reasonFor(regions.pinned(owner, site, 91))).isEqualTo(Reasons.OVER_QUOTA);
+    }
+
+    @Test
+    void aTenantIsNotOverItsQuotaAtABorrowerForWhatAThirdCellTookAway() {
+        Regions regions = new Regions(new TenantLimit("default", 90.0, null, null));
+        regions.move(NA, List.of(), List.of("default"), null);
+        regions.stage.runFor(10);
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(10);
+
+        assertThat(regions.reasonFor(regions.pinned(AP, "ap1", 60))).isEqualTo(Reasons.UNREACHABLE);
+        regions.admit(regions.pinned(AP, "ap1", 40));
+        assertThat(regions.reasonFor(regions.pinned(AP, "ap1", 60))).isEqualTo(Reasons.OVER_QUOTA);
+    }
+
+    @Test
+    void aTenantIsNotOverAQuotaThatItsHeirStillWithholds() {
+        Regions regions = new Regions(new TenantLimit("default", 90.0, null, null));
+        regions.move(EU, List.of(), List.of("default"), null);
+        regions.stage.world.group(EU).stop();
+        regions.move(NA, List.of(), List.of("default"), null);
+
+        assertThat(regions.reasonFor(regions.pinned(NA, "na1", 5))).isEqualTo(Reasons.UNREACHABLE);
     }
 
     private static Regions withRoundTrips(int betweenContinentsMs) {

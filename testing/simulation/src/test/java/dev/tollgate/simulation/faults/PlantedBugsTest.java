@@ -148,7 +148,8 @@ class PlantedBugsTest {
                         status.formerReserved(),
                         status.hears(),
                         status.day(),
-                        status.cellCount())));
+                        status.cellCount(),
+                        status.signedOver())));
     }
 
     @Test

@@ -135,7 +135,7 @@ class ResizeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 30", "true, 30", "true, 600"})
+    @CsvSource({"false, 30", "false, 600", "true, 30", "true, 600"})
     void aQueryCanShrinkWhileItsRoomsOwnerIsSilent(boolean moved, int leaseS) {
         Regions regions = new Regions();
         String first = regions.admit(regions.pinned(Regions.NA, "eu1", 300).withLeaseS(leaseS));
@@ -150,7 +150,7 @@ class ResizeTest {
 
         assertThat(regions.keeps(smaller, 120))
                 .as("for as long as the first would have run")
-                .isEqualTo(leaseS == 600);
+                .isEqualTo(moved || leaseS == 600);
     }
 
     @ParameterizedTest

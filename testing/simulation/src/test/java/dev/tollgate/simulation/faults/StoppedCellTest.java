@@ -15,6 +15,7 @@ import dev.tollgate.model.Recipient;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.replay.world.World;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -90,6 +91,17 @@ class StoppedCellTest {
         regions.stage.runFor(5);
 
         assertThat(serves(EU)).isTrue();
+    }
+
+    @Test
+    @KnownBug("KN15")
+    void aSoundCellServesAgainThoughAnotherWasFencedAfterItsStop() {
+        stopByStrayGossip(Set.of(EU));
+        regions.loseAndFence(AP);
+
+        upgradeAll();
+
+        assertThat(serves(EU)).as("the sound cell serves").isTrue();
     }
 
     @Test
@@ -181,6 +193,7 @@ class StoppedCellTest {
                 status.formerReserved(),
                 status.hears(),
                 status.day(),
-                cellCount);
+                cellCount,
+                status.signedOver());
     }
 }
