@@ -10,4 +10,4 @@ An upgraded cluster loses every log and every `NAME.seen.found`, is started, and
 
 **Right.** The nodes agree on one ID. No fix was tried.
 
-**No expected failure.** A try with one replica and one agent in process took the first of those ways. The restored replica did not become ready, even with an override. Whether the two IDs were the reason was not found out, so that test was not kept.
+**Expected failure.** `UpgradedClusterIdTest.anAgentFollowsItsCellBackToTheIdOfARestoredBackup`, with a scripted replica. It shows the end of the first of those ways. To the agent, the restored cell looks just like a twin at the same address.

@@ -10,4 +10,4 @@ Status: open
 
 **Right.** The cluster starts, or there is a way to repair it. No fix was tried.
 
-**No expected failure.** It needs a cluster of 0.2.0 with a configuration of some 70 MB. That was not tried.
+**Expected failure.** `OutsizedTopologyTest`, with a scripted replica. It shows that such a configuration never reaches an agent. No cluster of 0.2.0 was run.

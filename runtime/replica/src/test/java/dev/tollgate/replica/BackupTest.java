@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.CatchUpOrder;
+import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,6 +75,32 @@ class BackupTest {
             assertThatThrownBy(() -> Backup.take(DataFolder.existing(cell.folder(1)), root.resolve("backups/monday")))
                     .hasMessageContaining("is damaged");
             assertThat(root.resolve("backups")).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void aReadOnlyFolderIsBackedUpWithoutAWriteToIt(@TempDir Path root) throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.awaitAgreement();
+            cell.admitUntilPurged(1, 1);
+            cell.stopAll();
+            DataFolder data = DataFolder.existing(cell.folder(1));
+            Map<Path, Long> before = timesOfLastWrites(data.root());
+
+            Backup.takeReadOnly(data, root.resolve("monday"));
+
+            assertThat(timesOfLastWrites(data.root())).isEqualTo(before);
+            assertThat(new Checkpoints(DataFolder.existing(root.resolve("monday")))
+                            .latest()
+                            .position())
+                    .isEqualTo(new Checkpoints(data).latest().position());
+        }
+    }
+
+    private static Map<Path, Long> timesOfLastWrites(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.walk(folder)) {
+            return entries.collect(
+                    Collectors.toMap(entry -> entry, entry -> entry.toFile().lastModified()));
         }
     }
 }

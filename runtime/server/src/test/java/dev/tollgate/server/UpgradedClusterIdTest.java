@@ -15,6 +15,7 @@ import dev.tollgate.replica.store.OperatorOverride;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.Packet;
+import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.Mesh;
@@ -134,6 +135,27 @@ class UpgradedClusterIdTest {
         startAmong();
 
         assertThat(raises.take().clusterId()).isEqualTo(first);
+    }
+
+    @Test
+    @KnownBug("KN38")
+    void anAgentFollowsItsCellBackToTheIdOfARestoredBackup() throws Exception {
+        replica.leader = "eu";
+        logged = OLD.foundedAt(FeatureLevel.LATEST).withClusterId("after-the-loss");
+        nodes.agent("agent", "fra").start(replica, "eu", "agent");
+        awaitId("agent");
+
+        nodes.stop("eu");
+        Files.deleteIfExists(folder.resolve("eu.seen.found"));
+        logged = OLD.foundedAt(FeatureLevel.LATEST).withClusterId("of-the-backup");
+        nodes.start(replica, "eu");
+        awaitId("eu");
+
+        assertThat(new Calls(nodes.url("agent"))
+                        .get("/v1/events?cell=eu&timeout_s=15")
+                        .status())
+                .as("the answer through the agent")
+                .isEqualTo(200);
     }
 
     /** The agents are the test's, and only answer a replica that calls them. */

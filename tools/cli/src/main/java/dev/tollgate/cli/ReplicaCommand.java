@@ -5,6 +5,7 @@ import dev.tollgate.replica.store.CatchUpOrder;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -28,7 +29,11 @@ final class ReplicaCommand {
         if (runs) {
             CatchUpOrder.give(data, PATIENCE);
         }
-        Backup.take(data, target);
+        if (runs || Files.isWritable(dataDir)) {
+            Backup.take(data, target);
+        } else {
+            Backup.takeReadOnly(data, target);
+        }
         System.out.println("Saved " + dataDir + " as " + target + "."
                 + (runs
                         ? ""

@@ -17,35 +17,62 @@ import java.util.stream.Stream;
 public final class Backup {
     private static final int ATTEMPTS = 5;
 
+    /** Links or copies a file. */
+    private interface Carrier {
+        void carry(Path from, Path to) throws IOException;
+    }
+
     private Backup() {}
 
     /** The target must not exist. It appears only when it is checked and synced, and holds all that the replica had. */
     public static void take(DataFolder source, Path target) throws IOException {
+        Path whole = requireNew(source, target);
+        try (BackupLock lock = new BackupLock(source, whole)) {
+            DataFolder frozen = new DataFolder(lock.links, source.identity());
+            long syncedBefore = syncedIndex(source);
+            // Links keep the files alive during the slow copy.
+            gather(source, frozen, (file, link) -> Files.createLink(link, file), ATTEMPTS);
+            // A new leader may have replaced the last entries meanwhile.
+            long synced = Math.min(syncedBefore, syncedIndex(source));
+            DataFolder copy = copy(frozen, lock.draft);
+            verify(copy, source.scratch());
+            requireEntry(copy, synced, source);
+            Folders.publish(lock.draft, whole);
+        }
+    }
+
+    /** The same for a stopped replica's folder that cannot be written, as after a disk fault. */
+    public static void takeReadOnly(DataFolder source, Path target) throws IOException {
+        Path whole = requireNew(source, target);
+        Path draft = BackupLock.draftOf(whole);
+        try {
+            long synced = syncedIndex(source);
+            DataFolder copy = copy(source, draft);
+            verify(copy, draft);
+            requireEntry(copy, synced, source);
+            Folders.publish(draft, whole);
+        } finally {
+            Folders.delete(draft);
+        }
+    }
+
+    private static Path requireNew(DataFolder source, Path target) throws IOException {
         Path whole = target.toAbsolutePath().normalize();
         if (Files.exists(whole) || whole.startsWith(source.root())) {
             throw new IOException(target + " exists already, or is inside the data folder. Name a new folder.");
         }
-        try (BackupLock lock = new BackupLock(source, whole)) {
-            DataFolder frozen = new DataFolder(lock.links, source.identity());
-            Path draft = lock.draft;
-            long syncedBefore = syncedIndex(source);
-            freeze(source, frozen, ATTEMPTS);
-            // A new leader may have replaced the last entries meanwhile.
-            long synced = Math.min(syncedBefore, syncedIndex(source));
-            Files.createDirectories(requireNonNull(draft.getParent()));
-            // It will hold every tenant's queries.
-            Files.createDirectory(
-                    draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            List<Path> entries = Folders.walk(frozen.root());
-            for (Path entry : entries.subList(1, entries.size())) {
-                Files.copy(entry, draft.resolve(frozen.root().relativize(entry)));
-            }
-            DataFolder copy = new DataFolder(draft, source.identity());
-            Files.createFile(copy.backupMark());
-            verify(copy, source.scratch());
-            requireEntry(copy, synced, source);
-            Folders.publish(draft, whole);
-        }
+        return whole;
+    }
+
+    private static DataFolder copy(DataFolder still, Path draft) throws IOException {
+        Files.createDirectories(requireNonNull(draft.getParent()));
+        // It will hold every tenant's queries.
+        Files.createDirectory(
+                draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        DataFolder copy = new DataFolder(draft, still.identity());
+        gather(still, copy, Files::copy, 1);
+        Files.createFile(copy.backupMark());
+        return copy;
     }
 
     private static long syncedIndex(DataFolder source) throws IOException {
@@ -85,10 +112,11 @@ public final class Backup {
         }
     }
 
-    /** Links keep the files alive during the slow copy. The log goes first, so that it reaches back to the checkpoint. */
-    private static void freeze(DataFolder source, DataFolder frozen, int attempts) throws IOException {
+    /** The log goes first, so that it reaches back to the checkpoint. */
+    private static void gather(DataFolder source, DataFolder target, Carrier carrier, int attempts) throws IOException {
         try {
-            link(
+            carry(
+                    carrier,
                     Stream.of(
                                     source.identityFile(),
                                     source.foundingFile(),
@@ -96,31 +124,32 @@ public final class Backup {
                                     source.otherSitesFile())
                             .filter(Files::exists)
                             .toList(),
-                    frozen.root());
+                    target.root());
             List<Path> segments = Folders.list(source.log());
-            link(segments, frozen.log());
+            carry(carrier, segments, target.log());
             if (!segments.equals(Folders.list(source.log()))) {
                 throw new NoSuchFileException(source.log().toString(), null, "the log kept moving on. Try again.");
             }
             Checkpoint latest = new Checkpoints(source).latest();
             if (latest != null) {
-                link(
+                carry(
+                        carrier,
                         latest.files(),
-                        frozen.checkpoints().resolve(latest.folder().getFileName()));
+                        target.checkpoints().resolve(latest.folder().getFileName()));
             }
         } catch (NoSuchFileException movedOn) {
             if (attempts == 1) {
                 throw movedOn;
             }
-            Folders.delete(frozen.root());
-            freeze(source, frozen, attempts - 1);
+            Folders.delete(target.root());
+            gather(source, target, carrier, attempts - 1);
         }
     }
 
-    private static void link(List<Path> files, Path folder) throws IOException {
+    private static void carry(Carrier carrier, List<Path> files, Path folder) throws IOException {
         Files.createDirectories(folder);
         for (Path file : files) {
-            Files.createLink(folder.resolve(file.getFileName()), file);
+            carrier.carry(file, folder.resolve(file.getFileName()));
         }
     }
 }

@@ -40,9 +40,9 @@ final class BackupLock implements Closeable {
     /** Waits for any other backup of the folder. */
     BackupLock(DataFolder source, Path target) throws IOException {
         this.source = source;
-        UUID unique = UUID.randomUUID();
-        links = source.scratch().resolve(LINKS + unique);
-        draft = target.resolveSibling(target.getFileName() + ".partial-" + unique);
+
+        links = source.scratch().resolve(LINKS + UUID.randomUUID());
+        draft = draftOf(target);
         Path path = source.backupLockFile();
         boolean isNew = !Files.exists(path);
         file = FileChannel.open(path, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS);
@@ -59,6 +59,10 @@ final class BackupLock implements Closeable {
             file.close();
             throw fault;
         }
+    }
+
+    static Path draftOf(Path target) {
+        return target.resolveSibling(target.getFileName() + ".partial-" + UUID.randomUUID());
     }
 
     private void deleteLeftovers() throws IOException {
