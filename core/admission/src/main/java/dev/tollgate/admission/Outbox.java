@@ -42,6 +42,11 @@ public interface Outbox {
         return 0;
     }
 
+    /** A number that the log does not determine, so that two restores of one backup differ. */
+    default long salt() {
+        return 0;
+    }
+
     /** New queries are turned away while the replicas have no room for more leases. */
     default LeaseMemory leaseMemory() {
         return LeaseMemory.UNBOUNDED;

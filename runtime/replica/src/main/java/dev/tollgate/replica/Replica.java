@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -325,6 +326,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public LeaseMemory leaseMemory() {
             return heapShare;
+        }
+
+        @Override
+        public long salt() {
+            return ThreadLocalRandom.current().nextLong();
         }
 
         @Override

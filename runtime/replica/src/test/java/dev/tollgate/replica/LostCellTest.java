@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -168,21 +169,11 @@ class LostCellTest {
     @Test
     void noVersionOfTheTopologyIsUsedAgainAfterARestore() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
-            cell.awaitAgreement();
-            DataFolder source = DataFolder.existing(cell.folder(0));
-            for (int copy = 0; copy < 6; copy++) {
-                Backup.take(source, root.resolve("copy" + copy));
-            }
+            backUpForTwoRestores(cell);
             long lost = amend(cell);
             for (int restore = 0; restore < 2; restore++) {
                 cell.witnessed = cell.get(cell.leader()).committed();
-                cell.stopAll();
-                for (int replica = 0; replica < 3; replica++) {
-                    cell.empty(replica);
-                    Files.move(root.resolve("copy" + (3 * restore + replica)), cell.folder(replica));
-                }
-                cell.startAll().awaitObstacle(0, "backups");
-                acceptLoss(cell, 0);
+                restore(cell, restore);
 
                 // Relays take only a higher version, so that comes without any change.
                 long highest = lost;
@@ -192,6 +183,37 @@ class LostCellTest {
                 assertThat(Amendment.authorOf(lost)).isZero();
             }
         }
+    }
+
+    @Test
+    void twoRestoresOfOneBackupGetDifferentVersionsThoughNoNodeRemembersTheFirst() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            backUpForTwoRestores(cell);
+            List<Long> versions = new ArrayList<>();
+            for (int restore = 0; restore < 2; restore++) {
+                restore(cell, restore);
+                TestCell.awaitTrue(() -> inForce(cell).version() > 1);
+                versions.add(inForce(cell).version());
+            }
+            assertThat(versions).doesNotHaveDuplicates();
+        }
+    }
+
+    private void backUpForTwoRestores(TestCell cell) throws IOException {
+        cell.awaitAgreement();
+        for (int copy = 0; copy < 6; copy++) {
+            Backup.take(DataFolder.existing(cell.folder(0)), root.resolve("copy" + copy));
+        }
+    }
+
+    private void restore(TestCell cell, int number) throws Exception {
+        cell.stopAll();
+        for (int replica = 0; replica < 3; replica++) {
+            cell.empty(replica);
+            Files.move(root.resolve("copy" + (3 * number + replica)), cell.folder(replica));
+        }
+        cell.startAll().awaitObstacle(0, "backups");
+        acceptLoss(cell, 0);
     }
 
     private static ClusterConfig inForce(TestCell cell) {

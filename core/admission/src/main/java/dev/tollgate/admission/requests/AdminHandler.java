@@ -175,7 +175,7 @@ public final class AdminHandler {
     private void renumberAfterOverride() {
         if (hasForgottenVersions() && isFirstStanding() && hasLatestVersion() && !isChanging()) {
             ClusterConfig next = amendment()
-                    .renumber(context.outbox().overrides(), states.ledger().dateMs());
+                    .renumber(context.outbox().overrides(), context.outbox().salt());
             context.proposals().add(new Entry.Amend(next), outcome -> {});
         }
     }
