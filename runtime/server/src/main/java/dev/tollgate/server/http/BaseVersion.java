@@ -1,5 +1,6 @@
 package dev.tollgate.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,23 +23,25 @@ record BaseVersion(String field, @Nullable Long version) {
         return version != null ? this : new BaseVersion(bodyField, savedAt.get());
     }
 
-    /**
-     * A proxy or a paused node can deliver a request at any later time, and only its version tells it from a new one.
-     */
-    long stated() {
-        if (version == null) {
-            throw new HttpRefusal(
-                    428,
-                    PARAMETER,
-                    "is missing, so a late copy of this request could undo a later change. Add ?base_version=N, with the version of GET /v1/topology.");
-        }
-        return version;
-    }
-
     void require(long inForce) {
-        if (stated() != inForce) {
+        if (version != null && version != inForce) {
             throw new HttpRefusal(
                     409, field, "is " + version + ", but version " + inForce + " is in force. Read it, and edit that.");
         }
+    }
+
+    /**
+     * Call it after reading the version in force, and before changing that. A change that states no version takes that one
+     * as its base, which is right only if its caller was still waiting. One that has left may have made later changes.
+     */
+    CompletableFuture<Void> confirm(HttpExchange exchange) {
+        if (version != null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return exchange.visit().isStillAwaited().thenAccept(awaited -> {
+            if (!awaited) {
+                throw new HttpRefusal(408, "", "The caller has left, so nothing was changed.");
+            }
+        });
     }
 }

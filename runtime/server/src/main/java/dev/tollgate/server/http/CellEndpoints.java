@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Giving sites and quotas to a cell, and finding one that can decide a new ID. */
 final class CellEndpoints {
+    private static final Answer OVERTAKEN = new Answer.Unavailable("Another change came first.");
 
     private final ClusterRouter cluster;
     private final Spread spread;
@@ -97,7 +98,7 @@ final class CellEndpoints {
             HttpExchange exchange, Assignment assignment, BaseVersion base, Deadline deadline) {
         String cell = exchange.variable();
         ClusterConfig config = cluster.estate().charter();
-        long version = base.stated();
+        long version = Objects.requireNonNullElse(base.version(), config.version());
         // A new cell starts only after this, and may not have by the time of a repeat.
         boolean givesToExisting = cluster.estate().cellIndex(cell) != Estate.NONE
                 && !new Amendment(config, cluster.fencedCells())
@@ -114,8 +115,14 @@ final class CellEndpoints {
                                 "Every cell must answer, or be fenced. These do not: " + String.join(", ", silent)
                                         + ".");
                     }
-                    return cluster.askFirstCell(new Request.Assign(cell, assignment, version), deadline);
+                    return base.confirm(exchange);
                 })
+                .thenCompose(awaited -> cluster.askFirstCell(new Request.Assign(cell, assignment, version), deadline))
+                .thenApply(answer -> base.version() == null
+                                && answer instanceof Answer.Invalid stale
+                                && stale.field().equals(BaseVersion.PARAMETER)
+                        ? OVERTAKEN
+                        : answer)
                 .thenCompose(answer -> answer instanceof Answer.Synced synced
                         ? onceSpread(synced, excused, deadline)
                         : CompletableFuture.completedFuture(Response.of(answer)));

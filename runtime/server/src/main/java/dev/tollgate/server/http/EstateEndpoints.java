@@ -161,6 +161,8 @@ final class EstateEndpoints {
         exchange.respondWith(
                 CompletableFuture.supplyAsync(() -> Edit.parse(body, inQuery), PARSER)
                         .thenCompose(edit -> cluster.askFirstCell(new Request.Sync(), deadline)
+                                .thenCompose(
+                                        before -> edit.base.confirm(exchange).thenApply(awaited -> before))
                                 .thenComposeAsync(before -> amend(before, edit.topology, edit.base, deadline), PARSER)),
                 response -> response);
     }

@@ -77,16 +77,15 @@ final class Steps {
         return stage.estate.cells().get(stage.estate.cellIndex(name));
     }
 
-    void move(String heir, List<String> sites, List<String> tenants, @Nullable Integer leasesEndInS)
-            throws IOException, InterruptedException {
+    void move(String heir, List<String> sites, List<String> tenants, @Nullable Integer leasesEndInS) {
         Assignment assignment = new Assignment(false, sites, tenants, null, leasesEndInS);
-        TopologyView answer = stage.change("/v1/cells/" + heir, assignment, TopologyView.class);
+        TopologyView answer = await(stage.operator.request("PUT", "/v1/cells/" + heir, assignment, TopologyView.class));
         stage.estate = new Estate(answer.charter());
         stage.verdict.note("moved " + sites + " and " + tenants + " to " + heir);
     }
 
     /** The runbook's step for a lost cell. */
-    void moveAllOf(String lost, String heir, int leasesEndInS) throws IOException, InterruptedException {
+    void moveAllOf(String lost, String heir, int leasesEndInS) {
         move(heir, cell(lost).sites(), stage.estate.tenantsOwnedBy(stage.estate.cellIndex(lost)), leasesEndInS);
     }
 
