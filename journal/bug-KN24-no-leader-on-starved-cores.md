@@ -6,8 +6,9 @@ In [the crash-point tests](crash-points.md) with five replicas on starved cores,
 
 **Found by** a model's reading of the journal, the manual and parts of the code.
 
-**Cause.** Not known. Load is assumed.
+**Cause.** Those runs kept no logs. Slow proxies between replicas have since shown two ways to it. Connections that were slow to open never got through, which is [fixed](bug-NEW2243-slow-handshakes-elect-nobody.md).
+And a cell whose replicas take 2 s to answer each other decides nothing. By a reading, three fixed times stand in its way: a poll's answer counts for 1.5 s, Ratis deposes a leader that has heard no majority for 1.6 s, and `CheckQuorum` does so after 2.5 s.
 
-**Right.** A sound cell elects a leader, however slow its polls. No fix was tried.
+**Left to try.** Let those grow with failed elections, as a vote's time does. Ratis reads its own once, at its start.
 
-**No expected failure.** It shows only by chance, on an overloaded machine, and was not tried again.
+**Expected failure.** `SlowPollsTest.replicasThatTakeTwoSecondsToAnswerStillElectALeader`.

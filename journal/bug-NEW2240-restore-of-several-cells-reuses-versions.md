@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a model's reading of [SU1](bug-SU1-restore-reuses-versions.md)'s fix, and shown in a unit test. It was not run on real processes. Versions did not jump in two cases, so a file that was saved before the restore could pass for a fresh one:
+Found by a model's reading of [SU1](bug-SU1-restore-reuses-versions.md)'s fix, and shown in a unit test. A tester that was a model showed the second case on real processes. Versions did not jump in two cases, so a file that was saved before the restore could pass for a fresh one:
 
 - Every cell is restored from backups.
 - The first cell was once restored, and later fenced. Then its successor is restored.

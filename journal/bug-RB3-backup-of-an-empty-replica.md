@@ -9,7 +9,7 @@ Found by a tester that was a model, on real processes. A replica was emptied, an
 **Fix.** The folder must be sealed. That alone would still pass a replica that is cut off, or behind after a restart. So the command also waits for the running replica to say that it has applied all that a majority had logged
 when the command began (`CatchUpOrder`).
 
-A stopped replica's sealed folder is saved as it stands, and the command says that the replica is not running. A running replica of 0.4.0 cannot be asked, so only its seal is checked.
+A stopped replica's sealed folder is saved as it stands, and the command says that the replica is not running. A running replica of 0.4.0 cannot be asked, so [it is refused](bug-NEW2248-backup-of-an-older-replica.md).
 
 **Tests.** `BackupTest.aReplicaThatHasYetToBeRefilledIsNotBackedUp` and `aSealedReplicaIsBackedUpOnlyOnceItHasWhatItsCellHasAcknowledged`.
 

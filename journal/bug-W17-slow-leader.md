@@ -15,6 +15,6 @@ if a majority of the replicas have 4 or fewer. It is not handed the lead back un
 
 **Not chosen.** The length of the leader's queue cannot tell a slow leader from too much load, under which elections would only take more time.
 
-**Tests.** `SlowVotesTest.aLeaderWhoseDiskAloneIsSlowMakesWay`, `PaceTest`.
+**Tests.** `SlowVotesTest.aLeaderWhoseDiskAloneIsSlowMakesWay`, `PaceTest`. Both first cases were run again on real processes: one handover each, and every query of the last 20 s was decided in time.
 
 **Cost.** The cell is slow for about 10 s first. Polls have two more fields, which 0.4.0 skips. The slow replica logs why it made way, and its `/health` stays 200, since it still serves as a follower.

@@ -14,6 +14,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -55,6 +56,18 @@ class VersionNumbersTest {
         assertThat(ask(1, new Request.Fence("r0"))).isInstanceOf(Answer.Synced.class);
 
         assertThat(versionAt(1)).isGreaterThan(own.version() + 1_000_000).isEqualTo(versionAt(1));
+    }
+
+    @Test
+    @KnownBug("NEW2250")
+    void aRestoredBackupOfTheLastReleaseDoesNotGoOnFromItsVersion() {
+        ClusterConfig old = new Amendment(FIRST, List.of()).raise(FeatureLevel.THREE);
+        start(0, old);
+        start(1, old);
+
+        ask(0, new Request.Amend(TOPOLOGY.withAdmissionUsd(5.0), old.version()));
+
+        assertThat(versionAt(0)).as("the version after a restore").isNotEqualTo(old.version() + 1);
     }
 
     /** The last release cannot even read a raise that the ledger has refused. */

@@ -7,6 +7,7 @@ import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.CatchUpOrder;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,14 @@ class BackupTest {
             CatchUpOrder.give(data, Duration.ofMinutes(1));
             assertThat(cell.get(2).find("missed0")).isNotNull();
         }
+    }
+
+    @Test
+    void aRunningReplicaOfTheLastReleaseIsNotTakenToHaveCaughtUp(@TempDir Path root) throws IOException {
+        DataFolder data = new DataFolder(root, Identity.of(Samples.charter(3), "eu"));
+        Files.createDirectories(data.scratch());
+
+        assertThatThrownBy(() -> CatchUpOrder.give(data, Duration.ZERO)).hasMessageContaining("earlier release");
     }
 
     @Test

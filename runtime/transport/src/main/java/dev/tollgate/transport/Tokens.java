@@ -133,7 +133,9 @@ public record Tokens(List<Token> tokens) {
     }
 
     /** One command at a time, or it could bring back what another revoked. And in one step, so that a failure loses no token. */
-    private static synchronized void change(Path file, Edit edit) throws IOException {
+    private static synchronized void change(Path named, Edit edit) throws IOException {
+        // Nodes may read the file behind a link.
+        Path file = Files.isSymbolicLink(named) ? named.toRealPath() : named;
         Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
         try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock unused = channel.lock()) {

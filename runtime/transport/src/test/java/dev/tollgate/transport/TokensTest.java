@@ -67,4 +67,16 @@ class TokensTest {
         commands.shutdown();
         assertThat(Tokens.read(file).tokens()).hasSize(40);
     }
+
+    @Test
+    void aTokenThatIsRevokedThroughALinkLeavesTheFileBehindIt(@TempDir Path linked) throws IOException {
+        Path real = linked.resolve("real.json");
+        Tokens.add(real, "leaked", Set.of(Tokens.Grant.ADMIN), null);
+        Path link = Files.createSymbolicLink(linked.resolve("link.json"), real);
+
+        Tokens.revoke(link, "leaked");
+
+        assertThat(Tokens.read(real).tokens()).isEmpty();
+        assertThat(link).isSymbolicLink();
+    }
 }

@@ -15,7 +15,10 @@ public final class CatchUpOrder {
 
     public static void give(DataFolder data, Duration patience) throws IOException, InterruptedException {
         if (!Files.isDirectory(data.catchUpOrders())) {
-            return;
+            throw new IOException(
+                    "The replica in " + data.root()
+                            + " runs an earlier release, which cannot say whether it has caught up."
+                            + " Nothing was saved. Back up an upgraded replica, stop this one first, or use that release's own command.");
         }
         Path order = Files.createTempFile(data.catchUpOrders(), "", "");
         Folders.awaitDeletion(order, patience);
