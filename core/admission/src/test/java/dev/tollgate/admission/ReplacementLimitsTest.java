@@ -18,28 +18,48 @@ class ReplacementLimitsTest {
             ClusterConfig.found(new Topology(List.of(new Site("a", "r", 1, 100)), List.of()));
     private static final int FREE_BYTES = 1_000_000;
 
+    private static final LeaseMemory SMALL_HEAP = new LeaseMemory() {
+        @Override
+        public long freeBytes() {
+            return FREE_BYTES;
+        }
+
+        @Override
+        public long bytesOf(String tenant) {
+            return 0;
+        }
+    };
+
     private OneCell cell;
     private int admitted;
 
     @Test
     void replacedLeasesCountForTheNamesThatTheyKeep() {
-        cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, new LeaseMemory() {
-            @Override
-            public long freeBytes() {
-                return FREE_BYTES;
-            }
-
-            @Override
-            public long bytesOf(String tenant) {
-                return 0;
-            }
-        });
+        cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, SMALL_HEAP);
         assertThat(replaceUntilRefused("\u6570".repeat(Query.MAX_TEXT)))
                 .asString()
                 .contains("Overloaded", "memory");
         int bytesOfTheTwoNames = 2 * Character.BYTES * Query.MAX_TEXT;
         assertThat(admitted).isBetween(50, FREE_BYTES / bytesOfTheTwoNames);
         assertCompletingAnOldIdMakesRoom("\u6570".repeat(Query.MAX_TEXT));
+    }
+
+    @Test
+    void ordinaryOnesCountAsInTheLastReleaseAndLeaveOtherTenantsTheirResizes() {
+        cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, SMALL_HEAP);
+        Query bystander = Query.of("large", 10, List.of(Input.of(List.of("a"), 1, 2)));
+        cell.submit(0, bystander, Query.MAX_LEASE_S);
+
+        assertThat(replaceUntilRefused("a tenant of the usual length"))
+                .asString()
+                .contains("Overloaded", "memory");
+        assertThat(admitted)
+                .as("eight ninths of the memory, at 1,000 bytes each")
+                .isBetween(880, 890);
+
+        cell.submit(0, bystander.withId("resized").withReplaces("large"), Query.MAX_LEASE_S);
+        runBriefly();
+        assertThat(cell.results.get("resized").outcome()).isEqualTo("admit");
     }
 
     @Test

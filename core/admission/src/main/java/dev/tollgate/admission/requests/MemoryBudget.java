@@ -8,6 +8,7 @@ import dev.tollgate.model.Query;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Bounds the memory of a cell's undecided queries and live leases, and shares it fairly among tenants. */
 public final class MemoryBudget {
@@ -33,10 +34,13 @@ public final class MemoryBudget {
     private final Pool prompt = new Pool();
     private final LeaseMemory leases;
     private final LongSupplier bytesOfReplacedLeases;
+    private final ToLongFunction<String> replacedBytesOf;
     private final Map<String, Long> undecidedBytesOf = new HashMap<>();
     private long undecidedBytes;
 
-    public MemoryBudget(LeaseMemory leases, LongSupplier bytesOfReplacedLeases) {
+    public MemoryBudget(
+            LeaseMemory leases, LongSupplier bytesOfReplacedLeases, ToLongFunction<String> replacedBytesOf) {
+        this.replacedBytesOf = replacedBytesOf;
         this.bytesOfReplacedLeases = bytesOfReplacedLeases;
         this.leases = leases;
     }
@@ -73,12 +77,12 @@ public final class MemoryBudget {
         count(attempt.query.tenant(), -attempt.bytes);
     }
 
-    /** Replacements have one share between them, so that a tenant that has had its own can still resize. A quote needs none. */
+    /** A tenant's replacements have a share of their own, so that one that has had its first can still resize. A quote needs none. */
     private boolean fitsBesideLeases(Attempt attempt, long bytes) {
         String tenant = attempt.query.tenant();
         long replacedBytes = bytesOfReplacedLeases.getAsLong();
         long held = attempt.query.replaces() != null
-                ? replacedBytes
+                ? replacedBytesOf.applyAsLong(tenant)
                 : leases.bytesOf(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
         long left = leases.freeBytes() - replacedBytes - undecidedBytes - bytes;
         return (attempt.isQuote ? 0 : held) + bytes <= FairShare.HELD_PER_FREE * left;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Run;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
 import dev.tollgate.model.Footprint;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's copy of the committed leases, since the ledger belongs to another thread. */
 public final class LiveLeases {
-    /** What the ledger and the leader hold for a replaced lease, apart from its texts and claims. */
-    private static final long REPLACED_LEASE_BYTES = 800;
+    /** What the ledger and the leader hold for an ordinary replaced lease. 0.4.0 counted the same, so what it admitted still fits. */
+    private static final long REPLACED_LEASE_BYTES = 1000;
 
     /** With the digests of all the earlier holders that it keeps. */
     private static final long RESUMPTION_BYTES = 1000;
@@ -36,6 +37,7 @@ public final class LiveLeases {
 
     private final Map<String, List<String>> predecessors = new HashMap<>();
     private final Pins pins;
+    private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
     private long replacedBytes;
 
     LiveLeases(Applied opening, ResourceStates states) {
@@ -58,6 +60,10 @@ public final class LiveLeases {
     /** About how much of a replica's heap the replaced leases take. */
     public long replacedBytes() {
         return replacedBytes;
+    }
+
+    public long replacedBytesOf(String tenant) {
+        return replacedBytesByTenant.getOrDefault(tenant, 0L);
     }
 
     /** How many of those that the held query has replaced still keep their room. */
@@ -100,7 +106,7 @@ public final class LiveLeases {
         for (ReplacedLease old : applied.replaced()) {
             String id = old.lease().id();
             replaced.put(id, old);
-            replacedBytes += bytesOf(old);
+            countBytes(old, 1);
             pins.count(old.lease(), 1);
             List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
             predecessors.getOrDefault(id, List.of()).stream()
@@ -120,17 +126,25 @@ public final class LiveLeases {
         }
         for (String id : applied.vacated()) {
             ReplacedLease old = requireNonNull(replaced.remove(id));
-            replacedBytes -= bytesOf(old);
+            countBytes(old, -1);
             pins.remove(old.lease());
             predecessors.computeIfPresent(
                     old.successor(), (successor, line) -> line.remove(id) && line.isEmpty() ? null : line);
         }
     }
 
-    private static long bytesOf(ReplacedLease old) {
+    private void countBytes(ReplacedLease old, int sign) {
+        Run run = old.lease().run();
+        long bytes = sign * Math.max(REPLACED_LEASE_BYTES, textsAndClaimsOf(old));
+        replacedBytes += bytes;
+        replacedBytesByTenant.merge(
+                run == null ? "" : run.tenant(), bytes, (held, more) -> held + more == 0 ? null : held + more);
+    }
+
+    /** In bytes. It errs high, since a line's leases share their names, and most of those lists. */
+    private static long textsAndClaimsOf(ReplacedLease old) {
         HeldLease lease = old.lease();
-        return REPLACED_LEASE_BYTES
-                + Footprint.of(lease.id())
+        return Footprint.of(lease.id())
                 + Footprint.of(lease.run() == null ? null : lease.run().tenant())
                 + Footprint.of(
                         lease.resumption() == null

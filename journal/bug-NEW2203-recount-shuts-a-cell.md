@@ -1,0 +1,14 @@
+# NEW2203. After an upgrade, replaced leases counted for more, and a cell admitted nobody
+
+Status: fixed
+
+Found by a tester that was a model, on real processes. Under 0.4.0, with heaps of 128 MB, one tenant left 35,000 replaced IDs uncompleted. The cell was sound. After the upgrade, every tenant got 429.
+With no upgrade, 23,000 of them got another tenant's shrink a 429.
+
+**Cause.** [LE2](bug-LE2-replaced-leases-fill-the-heap.md)'s fix counted an ordinary replaced lease at about 1,600 bytes, where 0.4.0 had admitted them at 1,000. And all tenants' replacements had one share.
+
+**Fix.** A replaced lease counts for 1,000 bytes, or for its texts and claims if that is more. Each tenant's replacements have their own share.
+
+**What lost.** Forgiving the excess when a leader opens would raise the limit at each election.
+
+**Test.** `ReplacementLimitsTest.ordinaryOnesCountAsInTheLastReleaseAndLeaveOtherTenantsTheirResizes`.
