@@ -12,3 +12,5 @@ With no upgrade, 23,000 of them got another tenant's shrink a 429.
 **What lost.** Forgiving the excess when a leader opens would raise the limit at each election.
 
 **Test.** `ReplacementLimitsTest.ordinaryOnesCountAsInTheLastReleaseAndLeaveOtherTenantsTheirResizes`.
+
+**Run again.** Both of the tester's cases hold on real processes, and so does LE2's.
