@@ -1,12 +1,17 @@
 package dev.tollgate.admission.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.Calendar;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Peers;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.DateBounds;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
@@ -29,14 +34,19 @@ final class Doubts {
 
     private final ResourceStates states;
     private final Peers peers;
+    private final Calendar calendar;
 
     Doubts(LeaderContext context) {
         states = context.states();
         peers = context.peers();
+        calendar = context.calendar();
     }
 
     /** The rejection to give in place of the refusal, or null if its reason holds whatever the other cells have released. */
     Decision.@Nullable Rejection about(Attempt attempt, Decision.Rejection refusal, Function<Room, Plan> planning) {
+        if (refusal.reason().equals(Reasons.OVER_BUDGET) && refusal.retryable() && mayHaveRenewed(refusal)) {
+            return Refusals.dayInDoubt(refusal);
+        }
         if (peers.all().isEmpty() || !refusal.retryable() || !SHORTAGES.contains(refusal.reason())) {
             return null;
         }
@@ -53,6 +63,17 @@ final class Doubts {
             return Refusals.unconfirmed(attempt.query, refusal.blockedBy());
         }
         return reason.equals(refusal.reason()) ? null : anyway.rejection();
+    }
+
+    private boolean mayHaveRenewed(Decision.Rejection refusal) {
+        DateBounds date = calendar.bounds();
+        List<BillingPeriod> spent = refusal.blockedBy().stream()
+                .filter(blocker -> states.named(blocker.resource()).resource().isBudget())
+                .map(blocker -> requireNonNull(BillingPeriod.of(blocker.resource())))
+                .toList();
+        return calendar.isInDoubt()
+                && !spent.isEmpty()
+                && spent.stream().allMatch(period -> period.at(date.earliestMs()) < period.at(date.latestMs()));
     }
 
     /** Whether a cell that answers has yet to send figures from after the query arrived. */

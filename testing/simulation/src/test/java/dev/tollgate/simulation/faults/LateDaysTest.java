@@ -5,6 +5,8 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
@@ -14,8 +16,11 @@ import dev.tollgate.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The date of a cell that cannot hear a majority of right dates. */
 class LateDaysTest {
@@ -42,22 +47,29 @@ class LateDaysTest {
 
     @Test
     void withTwoSitesOneWrongDateDoesNotMakeTheDayLate() {
-        Stage stage = new Stage(
-                new Topology(
-                        List.of(new Site("na0", "na", 1, 100), new Site("na1", "na", 1, 100)),
-                        List.of(new Link("na0", "na1", 10, 0.02, 20)),
-                        List.of(Regions.withDailyBudget("default", 1))),
-                1,
-                1);
-        stage.runFor(3);
-        stage.submit(new Regions().costing(NA, 0.9));
-        stage.runFor(10);
+        Stage stage = twoSitesWithASpentBudget();
         stage.world.setDateError(1, -Duration.ofHours(1).toMillis());
         moveTo(stage, DAY_MS + Duration.ofMinutes(5).toMillis());
 
         assertThat(stage.reserved("usd-day:default"))
                 .as("yesterday's bills, at 00:05")
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-60, over_budget", "5, unreachable"})
+    void aQueryIsOverBudgetOnlyOnADayThatHasSurelyNotEnded(int minutesPastMidnight, String reason) {
+        Stage stage = twoSitesWithASpentBudget();
+        // Over a day, either site may have drifted by that much.
+        stage.world.setDateError(1, -Duration.ofMinutes(10).toMillis());
+        moveTo(stage, DAY_MS + Duration.ofMinutes(minutesPastMidnight).toMillis());
+
+        List<Answer> answers = new ArrayList<>();
+        stage.world.ask(0, 0, new Request.Submit(new Regions().costing(NA, 0.5).withId("late"), 5000), answers::add);
+        stage.runFor(5);
+
+        assertThat(((Answer.Recorded) answers.get(0)).record().decision())
+                .hasFieldOrPropertyWithValue("reason", reason);
     }
 
     @Test
@@ -80,6 +92,20 @@ class LateDaysTest {
 
         assertThat(regions.stage.admitted.get(0).event().time())
                 .isCloseTo(Instant.ofEpochMilli(world.wallMs()), within(1, ChronoUnit.HOURS));
+    }
+
+    private static Stage twoSitesWithASpentBudget() {
+        Stage stage = new Stage(
+                new Topology(
+                        List.of(new Site("na0", "na", 1, 100), new Site("na1", "na", 1, 100)),
+                        List.of(new Link("na0", "na1", 10, 0.02, 20)),
+                        List.of(Regions.withDailyBudget("default", 1))),
+                1,
+                1);
+        stage.runFor(3);
+        stage.submit(new Regions().costing(NA, 0.9));
+        stage.runFor(10);
+        return stage;
     }
 
     private static void moveTo(Stage stage, long dateMs) {
