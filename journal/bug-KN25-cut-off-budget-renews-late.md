@@ -6,10 +6,10 @@ A region is cut off from most sites for a day. Its budgets renew about 22 minute
 
 **Found by** a model's reading of the journal, the manual and parts of the code.
 
-**Why it is no bug.** In the simulation, every other agent's monotonic clock runs 0.5% slow, which is 7.2 minutes a day. The leader cannot know that, and takes 1% off what that clock has counted. Together that is 21.6 minutes.
+**Why it is no bug.** In the simulation, every other agent's monotonic clock runs 0.5% slow, which is 7.2 minutes a day. The leader cannot know that, and takes 1% off what that clock has counted. Together that is 21.6 minutes. Agents' clocks matter only after an election or a gap in the leader's own, which is how the simulation skips a day.
 With right clocks the day begins 15 minutes late, as designed. With the slowest that the guarantees allow, it is 29, and the manual gives that range.
 
-A leader could go by the fastest agent and not the slowest. But one clock that jumped ahead would then give a day's budget out twice. Until the day is proven, bills are refused.
+A leader could go by the fastest agent and not the slowest. But one clock that jumped ahead would then give a day's budget out twice. Until the day is proven, a bill must fit both days' budgets. Another model checked this argument against the code.
 
 **Wrong guess.** We had looked for the lost minutes in the leader's anchors.
 

@@ -13,7 +13,7 @@ If one takes a record that the replica refuses, the replica applies the log agai
 
 **What lost.** A trial of the log at the start alone misses a loan that lapses during the upgrade. Ending the doubtful lease only when an admission needs its room is simpler, but gives the events other numbers than clients have read.
 
-**Cost.** Up to 15 more ledgers, of 200,000 leases in all or one whole copy, and no checkpoint meanwhile. It takes a replacement whose old query is not yet completed, both on a borrowed quota's share.
+**Cost.** Up to 15 more ledgers, of 10,000 leases in all or one whole copy, and no checkpoint meanwhile. It takes a replacement whose old query is not yet completed, both on a borrowed quota's share.
 
 **Test.** `OldCheckpointReadingTest`, on a real log. What is left is [NEW2200](bug-NEW2200-lapsed-lease-comes-back.md).
 

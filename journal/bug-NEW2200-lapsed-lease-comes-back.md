@@ -5,7 +5,7 @@ Status: open
 Found by a model, as what the fix of [NEW2007](bug-NEW2007-upgrade-parts-every-replica-alike.md) leaves.
 
 In that bug's state, a lease ends with a lapsed loan, and no later record needs its room. After the upgrade it is `held` again, until its lease runs out. No admission is lost, and nothing is overbooked.
-An admission can still be lost if more than four lines were in doubt in one checkpoint, or fewer beside over 13,000 leases, and only some of them were stale. The same goes for a replica that had to settle on a reading early, unless another that took the admission later overrules it.
+An admission can still be lost if more than four lines were in doubt in one checkpoint, or fewer beside over 600 leases, and only some of them were stale. The same goes for a replica that had to settle on a reading early, unless another that took the admission later overrules it.
 
 **Cause.** The checkpoint and the log are the same bytes, whether the old leader ended that lease or kept it. Even a renewal is logged either way. To end it would stop a holder that was promised its room.
 

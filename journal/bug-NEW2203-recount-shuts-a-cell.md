@@ -7,9 +7,10 @@ With no upgrade, 23,000 of them got another tenant's shrink a 429.
 
 **Cause.** [LE2](bug-LE2-replaced-leases-fill-the-heap.md)'s fix counted an ordinary replaced lease at about 1,600 bytes, where 0.4.0 had admitted them at 1,000. And all tenants' replacements had one share.
 
-**Fix.** A replaced lease counts for 1,000 bytes, or for its texts and claims if that is more. Each tenant's replacements have their own share.
+**Fix.** A replaced lease counts for 1,000 bytes, and for its texts and claims too if they pass that. Each tenant's replacements have their own share.
 
-**What lost.** Forgiving the excess when a leader opens would raise the limit at each election.
+**What lost.** The first fix still counted a line's lists of claims for each of its leases, and a second tester shut the cell with six-site queries. They now count once.
+Forgiving the excess when a leader opens would raise the limit at each election.
 
 **Test.** `ReplacementLimitsTest.ordinaryOnesCountAsInTheLastReleaseAndLeaveOtherTenantsTheirResizes`.
 

@@ -2,14 +2,18 @@ package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.requests.MemoryBudget;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A holder replaces its query again and again, and completes no old ID. */
@@ -32,6 +36,7 @@ class ReplacementLimitsTest {
 
     private OneCell cell;
     private int admitted;
+    private List<Input> inputs = List.of(Input.of(List.of("a"), 1, 1));
 
     @Test
     void replacedLeasesCountForTheNamesThatTheyKeep() {
@@ -63,6 +68,41 @@ class ReplacementLimitsTest {
     }
 
     @Test
+    void waitingReplacementsLeaveSomeMemoryForANewcomer() {
+        MemoryBudget memory = new MemoryBudget(SMALL_HEAP, () -> 0, any -> 0);
+        Query query = Query.of("q", 10, List.of(Input.of(List.of("a"), 1, 1)));
+        Query flood = query.withTenant("flood").withReplaces("old");
+        while (memory.tryAdd(new Attempt(flood, 1, 60, 0, false))) {
+            admitted++;
+        }
+
+        assertThat(admitted).isGreaterThan(400);
+        assertThat(memory.tryAdd(new Attempt(query, 1, 0, 0, false))).isTrue();
+    }
+
+    @Test
+    void aWideQuerysLineCountsAsInTheLastReleaseToo() {
+        List<Site> sites = IntStream.range(0, 16)
+                .mapToObj(site -> new Site("s" + site, "r", 1, 100))
+                .toList();
+        cell = new OneCell(
+                ClusterConfig.found(new Topology(
+                        sites,
+                        sites.stream()
+                                .skip(1)
+                                .map(site -> new Link("s0", site.name(), 1, 0, 1))
+                                .toList())),
+                FirstCopyPricing.POLICY,
+                SMALL_HEAP);
+        inputs =
+                sites.stream().map(site -> Input.of(List.of(site.name()), 1, 1)).toList();
+
+        replaceUntilRefused("t");
+
+        assertThat(admitted).isBetween(880, 890);
+    }
+
+    @Test
     void aLineHasABound() {
         cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, LeaseMemory.UNBOUNDED);
         assertThat(replaceUntilRefused("t")).asString().contains("Overloaded", "Complete the old IDs");
@@ -80,7 +120,7 @@ class ReplacementLimitsTest {
 
     private Answer replaceUntilRefused(String name) {
         for (; admitted < 5000; admitted++) {
-            Query query = Query.of("v" + admitted, 10, List.of(Input.of(List.of("a"), 1, 1)))
+            Query query = Query.of("v" + admitted, 10, inputs)
                     .withTenant(name)
                     .withReplaces(admitted == 0 ? null : "v" + (admitted - 1));
             cell.submit(0, Holder.named(query, name), Query.MAX_LEASE_S);

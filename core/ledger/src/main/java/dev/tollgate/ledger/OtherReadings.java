@@ -23,7 +23,8 @@ public final class OtherReadings {
     /** Each is a whole ledger, so a large checkpoint gets fewer. Further doubts are then settled in groups. */
     private static final int MAX_READINGS = 15;
 
-    private static final int MAX_COPIED_LEASES = 200_000;
+    /** About 5 MB. One copy of any ledger also fits, since leases may fill only a third of the heap. */
+    private static final int MAX_COPIED_LEASES = 10_000;
 
     /** The replica takes no checkpoint meanwhile. */
     private static final long MAX_ENTRIES = 2_000_000;
@@ -49,8 +50,9 @@ public final class OtherReadings {
                 }
             }
         }
-        int affordable =
-                Math.min(MAX_READINGS, MAX_COPIED_LEASES / (stored.leases().size() + 1));
+        int affordable = Math.min(
+                MAX_READINGS,
+                MAX_COPIED_LEASES / (stored.leases().size() + stored.replaced().size() + 1));
         int groups = Math.min(doubts.size(), Math.max(1, 31 - Integer.numberOfLeadingZeros(affordable + 1)));
         for (int choice = 1; choice < 1 << groups; choice++) {
             int chosen = choice;

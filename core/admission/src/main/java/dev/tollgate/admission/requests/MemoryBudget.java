@@ -22,6 +22,9 @@ public final class MemoryBudget {
     /** For what queries take beyond that. It is counted apart, so that bulky ones shut no ordinary one out. */
     private static final long EXCESS_BYTES = 64 << 20;
 
+    /** A tenant can resize though it and one other have had their shares, and still leaves some for a newcomer. */
+    private static final int HELD_PER_FREE_TO_RESIZE = 128;
+
     private record Pool(FairShare queries, FairShare excessBytes) {
         Pool() {
             this(FairShare.givingOneTenant(ORDINARY_QUERIES), FairShare.ofTotal(EXCESS_BYTES));
@@ -81,11 +84,13 @@ public final class MemoryBudget {
     private boolean fitsBesideLeases(Attempt attempt, long bytes) {
         String tenant = attempt.query.tenant();
         long replacedBytes = bytesOfReplacedLeases.getAsLong();
-        long held = attempt.query.replaces() != null
-                ? replacedBytesOf.applyAsLong(tenant)
-                : leases.bytesOf(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
+        long held = attempt.isQuote ? 0 : leases.bytesOf(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
         long left = leases.freeBytes() - replacedBytes - undecidedBytes - bytes;
-        return (attempt.isQuote ? 0 : held) + bytes <= FairShare.HELD_PER_FREE * left;
+        if (attempt.query.replaces() == null || attempt.isQuote) {
+            return held + bytes <= FairShare.HELD_PER_FREE * left;
+        }
+        return replacedBytesOf.applyAsLong(tenant) + bytes <= FairShare.HELD_PER_FREE * left
+                && held + bytes <= HELD_PER_FREE_TO_RESIZE * left;
     }
 
     private void count(String tenant, long bytes) {

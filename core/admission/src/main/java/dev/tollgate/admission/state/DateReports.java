@@ -81,7 +81,7 @@ final class DateReports {
         int wrong = (int) dates.stream().filter(isWrong).count();
         if (wrong < most) {
             dates.removeIf(isWrong);
-            most -= wrong;
+            most = Math.max(most - wrong, dates.size() / 2 + 1);
         }
         long[] earliest =
                 dates.stream().mapToLong(DateBounds::earliestMicros).sorted().toArray();

@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,9 @@ public final class LiveLeases {
     /** With the digests of all the earlier holders that it keeps. */
     private static final long RESUMPTION_BYTES = 1000;
 
-    /** The lease has two lists of claims, and its line has up to six more. */
-    private static final long BYTES_PER_CLAIM = 8 * (Integer.BYTES + Long.BYTES);
+    private static final long BYTES_PER_CLAIM = Integer.BYTES + Long.BYTES;
+    private static final int LISTS_OF_CLAIMS_PER_LEASE = 2;
+    private static final int LISTS_OF_CLAIMS_PER_LINE = 6;
 
     private final Map<String, HeldLease> byId = new HashMap<>();
 
@@ -38,6 +41,7 @@ public final class LiveLeases {
     private final Map<String, List<String>> predecessors = new HashMap<>();
     private final Pins pins;
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
+    private final Set<String> firstOfALine = new HashSet<>();
     private long replacedBytes;
 
     LiveLeases(Applied opening, ResourceStates states) {
@@ -106,12 +110,15 @@ public final class LiveLeases {
         for (ReplacedLease old : applied.replaced()) {
             String id = old.lease().id();
             replaced.put(id, old);
-            countBytes(old, 1);
             pins.count(old.lease(), 1);
             List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
             predecessors.getOrDefault(id, List.of()).stream()
                     .filter(replaced::containsKey)
                     .forEach(line::add);
+            if (line.isEmpty()) {
+                firstOfALine.add(id);
+            }
+            countBytes(old, 1);
             line.add(id);
         }
     }
@@ -127,6 +134,7 @@ public final class LiveLeases {
         for (String id : applied.vacated()) {
             ReplacedLease old = requireNonNull(replaced.remove(id));
             countBytes(old, -1);
+            firstOfALine.remove(id);
             pins.remove(old.lease());
             predecessors.computeIfPresent(
                     old.successor(), (successor, line) -> line.remove(id) && line.isEmpty() ? null : line);
@@ -135,14 +143,15 @@ public final class LiveLeases {
 
     private void countBytes(ReplacedLease old, int sign) {
         Run run = old.lease().run();
-        long bytes = sign * Math.max(REPLACED_LEASE_BYTES, textsAndClaimsOf(old));
+        long own = textsAndClaimsOf(old);
+        long bytes = sign * (REPLACED_LEASE_BYTES + (own > REPLACED_LEASE_BYTES ? own : 0));
         replacedBytes += bytes;
         replacedBytesByTenant.merge(
                 run == null ? "" : run.tenant(), bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 
-    /** In bytes. It errs high, since a line's leases share their names, and most of those lists. */
-    private static long textsAndClaimsOf(ReplacedLease old) {
+    /** In bytes. It errs high, since a line's leases share their names. */
+    private long textsAndClaimsOf(ReplacedLease old) {
         HeldLease lease = old.lease();
         return Footprint.of(lease.id())
                 + Footprint.of(lease.run() == null ? null : lease.run().tenant())
@@ -151,6 +160,9 @@ public final class LiveLeases {
                                 ? old.holderNames()
                                 : lease.resumption().names())
                 + (lease.resumption() == null ? 0 : RESUMPTION_BYTES)
-                + BYTES_PER_CLAIM * lease.claims().size();
+                + BYTES_PER_CLAIM
+                        * lease.claims().size()
+                        * (LISTS_OF_CLAIMS_PER_LEASE
+                                + (firstOfALine.contains(lease.id()) ? LISTS_OF_CLAIMS_PER_LINE : 0));
     }
 }
