@@ -9,3 +9,5 @@ Found by a tester that was a model, on real processes, in the fix of [NEW2007](b
 **Fix.** It counts replaced leases too, and allows 10,000 in all, or one copy.
 
 **Test.** `SharesOfALineTest.aCheckpointWithManyReplacedLeasesIsCopiedOnlyOnce`.
+
+**Run again.** The first case holds on real processes.

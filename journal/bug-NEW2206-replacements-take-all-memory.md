@@ -9,3 +9,5 @@ Found by a tester that was a model, on real processes. A tenant had 15,000 lease
 **Fix.** All that the tenant holds must also stay under 128 times what it leaves free.
 
 **Test.** `ReplacementLimitsTest.waitingReplacementsLeaveSomeMemoryForANewcomer`.
+
+**Run again.** The first case holds on real processes.
