@@ -11,3 +11,4 @@ A cell cannot prove that midnight has passed, so yesterday's bills still count. 
 **Fix.** If every budget that blocks it may have renewed, the query is `unreachable`. It cannot be admitted: the cell sees just the same if the other site's date has drifted ahead, and the day is not over.
 
 **Test.** `LateDaysTest.aQueryIsOverBudgetOnlyOnADayThatHasSurelyNotEnded`.
+Two assertions of `DaysInDoubtTest` had expected `over_budget` from a cell that cannot tell the day. They now expect `unreachable`.

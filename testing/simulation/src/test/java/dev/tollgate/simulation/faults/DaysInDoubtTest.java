@@ -57,7 +57,7 @@ class DaysInDoubtTest {
         outage(Duration.ZERO, agentsRestart);
         cell.leader().jumpWallClock(2 * DAY_MS);
         stage.runFor(5);
-        assertThat(spend(0.9)).isEqualTo(Reasons.OVER_BUDGET);
+        assertThat(spend(0.9)).isEqualTo(agentsRestart ? Reasons.UNREACHABLE : Reasons.OVER_BUDGET);
         assertThat(spend(0.09)).isEqualTo(ADMITTED);
     }
 
@@ -82,7 +82,7 @@ class DaysInDoubtTest {
         stage.runFor(4);
         assertThat(problems()).contains(Problem.DATE_IN_DOUBT);
         assertThat(spend(0.6)).isEqualTo(ADMITTED);
-        assertThat(spend(0.2)).isEqualTo(Reasons.OVER_BUDGET);
+        assertThat(spend(0.2)).isEqualTo(Reasons.UNREACHABLE);
 
         outage(Duration.ZERO, false);
         world.network().heal();
