@@ -10,4 +10,6 @@ A cell grew to five on very slow disks, and the fifth replica ended. That run ke
 
 **Right.** The newcomer joins. No fix was tried.
 
-**No expected failure.** It was seen once, and no way to repeat it is known.
+**No expected failure.** It was seen once, and no way to repeat it is known. Three more growths from the crash-point tests, on four busy cores, did not show it.
+
+**A lead, from a reading.** `Growth` pauses a newcomer's elections from the thread that also syncs the seal and the roster. If a new leader drops the entry that made the newcomer a voter while a slow disk holds that thread up, Ratis's timer could fire first.

@@ -10,4 +10,4 @@ Status: open
 
 **Right.** Both pass, or the causes are shown. No fix was tried.
 
-**No expected failure.** Each was seen once, and no way to repeat it is known.
+**No expected failure.** Each was seen once, and no way to repeat it is known. One more run of `faults tenants`, with three replicas to a cell on four cores, passed. `faults each-site` was not run again.
