@@ -13,6 +13,8 @@ if a majority of the replicas have 4 or fewer. It is not handed the lead back un
 
 **No churn on a busy machine.** Replicas that are equally slow are not on both sides of so wide a gap, and one long pause is one look. A replica that has made way does not count towards the next majority while it rests.
 
+**A flaw in the first fix,** found by a model's reading. It tried the same successor every 3 s, and nothing is admitted during a handover. Now each failure doubles the wait, from 20 s, and the next replica is tried.
+
 **Not chosen.** The length of the leader's queue cannot tell a slow leader from too much load, under which elections would only take more time.
 
 **Tests.** `SlowVotesTest.aLeaderWhoseDiskAloneIsSlowMakesWay`, `PaceTest`. Both first cases were run again on real processes: one handover each, and every query of the last 20 s was decided in time.

@@ -108,9 +108,10 @@ final class Fitness {
                 members, status -> status.details().brisk() && !status.details().resting());
         if (log.isMajority(Set.copyOf(brisk))) {
             transferredNanos = System.nanoTime();
+            String successor = brisk.get(pace.failedHandovers() % brisk.size());
             pace.rest(Monotonic.millis());
-            log.transferLeadership(brisk.get(0), SLOW_TRANSFER_MS);
-            LOG.warn("Handing the lead to {}: this replica's disk or processor is far slower.", brisk.get(0));
+            log.transferLeadership(successor, SLOW_TRANSFER_MS);
+            LOG.warn("Handing the lead to {}: this replica's disk or processor is far slower.", successor);
         }
     }
 

@@ -25,14 +25,16 @@ final class Pace {
     private volatile long looks;
 
     private volatile boolean resting;
-    private int looksAsLeader;
+    private long looksAsLeader;
+    private int failedHandovers;
     private int rests;
     private long restsUntilMs;
 
     /** {@code diskLags} if what was logged by the last look is still not synced. */
     void look(long lateMs, boolean diskLags, boolean leads, long nowMs) {
         looks = ((looks << 1) | (lateMs >= LATE_MS || diskLags ? 1 : 0)) & ((1L << LOOKS) - 1);
-        looksAsLeader = leads ? Math.min(LOOKS, looksAsLeader + 1) : 0;
+        looksAsLeader = leads ? looksAsLeader + 1 : 0;
+        failedHandovers = leads ? failedHandovers : 0;
         resting = resting && (nowMs < restsUntilMs || !isBrisk());
     }
 
@@ -40,12 +42,20 @@ final class Pace {
         return Long.bitCount(looks) <= BRISK_UP_TO;
     }
 
+    int failedHandovers() {
+        return failedHandovers;
+    }
+
+    /** Nothing is admitted during a handover, so each that fails doubles the wait for the next. */
     boolean leadsSlowly() {
-        return looksAsLeader == LOOKS && Long.bitCount(looks) >= SLOW_FROM;
+        return looksAsLeader >= ((long) LOOKS << Math.min(failedHandovers, MOST_DOUBLINGS))
+                && Long.bitCount(looks) >= SLOW_FROM;
     }
 
     /** It may be slow only under a leader's load, so each rest is twice as long as the last. */
     void rest(long nowMs) {
+        looksAsLeader = 0;
+        failedHandovers++; // Until a look finds that it no longer leads.
         if (!resting) {
             restsUntilMs = nowMs + (FIRST_REST_MS << Math.min(rests++, MOST_DOUBLINGS));
             resting = true;

@@ -60,6 +60,18 @@ class PaceTest {
         assertThat(pace.isResting()).isTrue();
     }
 
+    @Test
+    void aHandoverThatFailsIsTriedAgainLessAndLessOften() {
+        look(Pace.LOOKS, 50, true);
+        for (int spells : new int[] {2, 4, 8, 16, 32, 32}) {
+            pace.rest(nowMs);
+            look(spells * Pace.LOOKS - 1, 50, true);
+            assertThat(pace.leadsSlowly()).isFalse();
+            look(1, 50, true);
+            assertThat(pace.leadsSlowly()).isTrue();
+        }
+    }
+
     private void look(int times, long lateMs, boolean leads) {
         for (int look = 0; look < times; look++) {
             nowMs += 250 + lateMs;
