@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TightShrinksTest {
@@ -30,6 +31,35 @@ class TightShrinksTest {
                 .mapToObj(seed -> shrink(new Random(seed), oneMoves))
                 .toList();
         assertThat(outcomes).containsOnly("admit");
+    }
+
+    /** Only the shrink would fit if the site answered. The other copy is no help. */
+    @ParameterizedTest
+    @CsvSource({"20, unreachable", "60, no_capacity"})
+    void aShrinkAtASiteThatIsSilentIsNotToldThatItIsFull(int cores, String reason) {
+        OneCell cell = new OneCell(topology(100), Policies.named(Policies.DEFAULT));
+        cell.submit(0, at("old", 40, "a"), 100);
+        cell.submit(0, at("rest", 60, "a"), 100);
+        cell.submit(0, at("other", 100, "b"), 100);
+        Topology before = topology(100);
+        List<Site> lowered = before.sites().stream()
+                .map(site -> site.name().equals("a") ? new Site("a", "r", 1, 60) : site)
+                .toList();
+        cell.at(
+                1,
+                () -> cell.leader.request(
+                        new Request.Amend(new Topology(lowered, before.links()), 1), unheard -> {}, cell.now()));
+        cell.at(2, () -> cell.deadSites.add("a"));
+
+        cell.submit(5, at("new", cores, "a", "b").withReplaces("old"), 100);
+        cell.runUntil(8);
+
+        assertThat(cell.results.get("new").outcome()).isEqualTo(reason);
+    }
+
+    private static Query at(String id, int cores, String... copies) {
+        return Query.of(id, 600, List.of(new Input("", List.of(copies), 0, cores, 0, false, null, List.of(copies))))
+                .withValue(1e9);
     }
 
     private static String shrink(Random random, boolean oneMoves) {

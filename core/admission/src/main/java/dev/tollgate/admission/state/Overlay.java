@@ -39,6 +39,15 @@ final class Overlay implements Room {
         return overlay;
     }
 
+    static Room reconnected(Room base) {
+        Overlay overlay = new Overlay(base, base.drainsAreOver());
+        for (int resource = 0; resource < base.count(); resource++) {
+            overlay.copies[resource] =
+                    base.reachable(resource) ? null : base.get(resource).copyReconnected();
+        }
+        return overlay;
+    }
+
     @Override
     public LedgerView ledger() {
         return base.ledger();

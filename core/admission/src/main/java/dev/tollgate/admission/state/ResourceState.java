@@ -377,6 +377,12 @@ public final class ResourceState implements Cloneable {
         return copy;
     }
 
+    ResourceState copyReconnected() {
+        ResourceState copy = copy();
+        copy.reachable = true;
+        return copy;
+    }
+
     /** A change to a copy would be lost, so it fails. */
     private ResourceState copy() {
         try {

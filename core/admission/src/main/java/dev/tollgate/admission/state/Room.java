@@ -43,6 +43,11 @@ public interface Room extends AvailableCapacity {
         return Overlay.of(this, claims, (state, amount) -> state.copyWithRoom(amount, false));
     }
 
+    /** As if every site and link answered. */
+    default Room reconnected() {
+        return Overlay.reconnected(this);
+    }
+
     /** As if nothing ran, and of sites and links only those amounts were free. */
     default Room withOnly(Claims claims) {
         return Overlay.only(this, claims);
