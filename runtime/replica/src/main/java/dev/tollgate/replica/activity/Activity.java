@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -121,6 +122,11 @@ public final class Activity implements History {
     @Override
     public Outcome.@Nullable Settled peek(String id) {
         return history.peek(id);
+    }
+
+    @Override
+    public Optional<Instant> admittedAt(String id) {
+        return history.admittedAt(id);
     }
 
     @Override

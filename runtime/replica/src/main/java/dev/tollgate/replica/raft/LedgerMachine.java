@@ -7,6 +7,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.OtherReadings;
+import dev.tollgate.ledger.RecoveredRaises;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
@@ -129,7 +130,7 @@ final class LedgerMachine extends BaseStateMachine {
             }
         }
         Activity activity = new Activity(snapshot, from == null ? null : from.activity(), history);
-        Ledger ledger = new Ledger(snapshot, activity);
+        Ledger ledger = new Ledger(RecoveredRaises.into(snapshot, after -> history.events(after, 1000)), activity);
         DigestTrail trail = new DigestTrail(from == null ? Position.NONE : from.position(), ledger);
         return new State(history, activity, ledger, trail, schedule, readings, new Proposal.Joiner());
     }

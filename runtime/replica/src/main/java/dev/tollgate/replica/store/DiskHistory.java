@@ -10,6 +10,7 @@ import dev.tollgate.model.Lease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +145,11 @@ public final class DiskHistory implements History, AutoCloseable {
         return absences.contains(id)
                 ? null
                 : use(open -> Optional.ofNullable(open.peek(id))).orElse(null);
+    }
+
+    @Override
+    public Optional<Instant> admittedAt(String id) {
+        return inTurn(open -> open.decidedAt(id)).join();
     }
 
     /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */

@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -184,12 +186,21 @@ final class EventTables implements AutoCloseable {
         if (found == null) {
             return null;
         }
-        Event event = Binary.decode(db.get(events, found, 0, Long.BYTES), Event.class);
+        Event event = decisionIn(found);
         if (event instanceof Event.Admit admit) {
             return new Decided(admit.query(), admit.decision(), endingIn(found));
         }
         Event.Reject reject = (Event.Reject) event;
         return new Decided(reject.query(), reject.decision(), null);
+    }
+
+    Optional<Instant> decidedAt(String id) throws RocksDBException {
+        byte[] found = indexed(id);
+        return found == null ? Optional.empty() : Optional.of(decisionIn(found).time());
+    }
+
+    private Event decisionIn(byte[] indexed) throws RocksDBException {
+        return Binary.decode(db.get(events, indexed, 0, Long.BYTES), Event.class);
     }
 
     /** By the index alone. */
