@@ -317,12 +317,12 @@ final class Holds {
         }
         // A hold is no way to jump the line, but those of no higher value cannot pass it for ever.
         return attempt.hasPlaceInLine()
-                && (attempt.value > holder.value
-                        || (attempt.query.cores() <= hold.passingCores && order.goesBefore(attempt, holder)));
+                && attempt.query.cores() <= hold.passingCores
+                && order.goesBefore(attempt, holder);
     }
 
     static boolean outranks(Attempt attempt, double holdersValue, double allowance) {
-        return attempt.value > allowance || (attempt.mayWait() && attempt.value > holdersValue);
+        return attempt.value > allowance || (attempt.hasPlaceInLine() && attempt.value > holdersValue);
     }
 
     private Claims heldBy(Hold hold) {
