@@ -1,6 +1,6 @@
 # RB6. A query that 0.2.0 admitted is billed again when it shrinks
 
-Status: open
+Status: fixed
 
 0.2.0 admits an hour's query with a bill of $8, of a budget of $10. After the upgrade, a replacement with half the cores and half the data gets `over_budget`.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A lease from below feature level 2 has no `Transfer`, and the upgrade makes none.
 
-**Right.** It is admitted, with no new bill. No fix was tried.
+**Fix.** When the level rises to 4, the ledger gives each such lease its `Transfer`, counted from the time of its admission in the history (`RECOVERED_BILLS`).
 
-**Expected failure.** `testing/bugs/run --scripts RB6`. That script has not yet been seen to show it in its present form.
+**What failed.** The script still showed the bug, since it asks in the moment between levels 3 and 4. Level 3 is frozen, so a replacement of such a lease now gets 503 until the level is 4.
+
+**Test.** `StateOfLevelOneTest.aReplacementHasTheCreditOfAnOldLeaseForDataThatCannotHaveMoved` and `OldBillsTest`.

@@ -96,6 +96,11 @@ public final class DiskHistory implements History, AutoCloseable {
         }
     }
 
+    @Override
+    public Optional<Instant> admittedAt(String id) {
+        return inTurn(open -> Optional.ofNullable(open.admission(id))).join().map(Event::time);
+    }
+
     /** Hands what was appended to the writer. Waits only if the writer is far behind. */
     public void endBatch() {
         if (page.isEmpty()) {
@@ -145,11 +150,6 @@ public final class DiskHistory implements History, AutoCloseable {
         return absences.contains(id)
                 ? null
                 : use(open -> Optional.ofNullable(open.peek(id))).orElse(null);
-    }
-
-    @Override
-    public Optional<Instant> admittedAt(String id) {
-        return inTurn(open -> open.decidedAt(id)).join();
     }
 
     /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */

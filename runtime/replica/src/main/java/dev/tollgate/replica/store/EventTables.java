@@ -11,13 +11,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -186,7 +184,7 @@ final class EventTables implements AutoCloseable {
         if (found == null) {
             return null;
         }
-        Event event = decisionIn(found);
+        Event event = decisionAt(found);
         if (event instanceof Event.Admit admit) {
             return new Decided(admit.query(), admit.decision(), endingIn(found));
         }
@@ -194,12 +192,12 @@ final class EventTables implements AutoCloseable {
         return new Decided(reject.query(), reject.decision(), null);
     }
 
-    Optional<Instant> decidedAt(String id) throws RocksDBException {
+    Event.@Nullable Admit admission(String id) throws RocksDBException {
         byte[] found = indexed(id);
-        return found == null ? Optional.empty() : Optional.of(decisionIn(found).time());
+        return found != null && decisionAt(found) instanceof Event.Admit admit ? admit : null;
     }
 
-    private Event decisionIn(byte[] indexed) throws RocksDBException {
+    private Event decisionAt(byte[] indexed) throws RocksDBException {
         return Binary.decode(db.get(events, indexed, 0, Long.BYTES), Event.class);
     }
 
