@@ -14,7 +14,7 @@ And the owner holds only what falls free in its own books. A borrower's small qu
 
 **Fix.** The two changes were made again, more narrowly.
 
-- The owner reports what its hold lacks apart from what is in use (`Message.Sought`). A borrower gives that much to no new query, so it falls idle and goes back (`OwnersHolds`). A replacement keeps its old room, and a query that could use held room at the owner can use this too.
+- The owner reports what its hold lacks apart from what is in use (`Message.Sought`). A borrower gives that much to no new query, so it falls idle and goes back (`OwnersHolds`). A replacement keeps its old room, and a query that could use held room at the owner can use this too. What the owner already holds it cannot, which is [NEW2225](bug-NEW2225-held-room-only-for-its-own-cell.md).
 - A borrower leaves the hold to the owner only if its own queries end too late, and others use the resource.
 
 The owner asks for room only once it has judged the hold by the borrowers' own ends and values: see [NEW114](bug-NEW114-owner-guesses-borrowers-ends.md).

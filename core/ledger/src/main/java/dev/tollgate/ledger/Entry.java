@@ -144,8 +144,9 @@ public sealed interface Entry {
      * version, each former owner has granted a term whose lapse frees none of it. It is of feature level 4.
      *
      * @param longestS by closed index, see {@link Terms.Signer}
+     * @param onlyShortens if so, they were signed over before, and only that figure changes
      */
-    record SignOver(long version, Map<Integer, Long> longestS) implements Entry {}
+    record SignOver(long version, Map<Integer, Long> longestS, boolean onlyShortens) implements Entry {}
 
     /** The owner takes back all that is not pinned, from a borrower whose term has run out. */
     record WriteOff(int borrower) implements Entry {}

@@ -141,6 +141,12 @@ final class Lapses {
         return Accounts.DONE;
     }
 
+    /** What has been promised for longer is safe, since every later request lists its pin. */
+    Outcome shorten(Map<Integer, Long> longestS) {
+        loans.setTerms(loans.terms().shortening(longestS));
+        return Accounts.DONE;
+    }
+
     /** Starts a term for a borrower that has a loan and has never asked for one, so that this loan lapses too. */
     void assumeTerm(int borrower) {
         if (borrower != cell

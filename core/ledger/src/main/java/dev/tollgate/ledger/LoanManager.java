@@ -33,7 +33,11 @@ final class LoanManager {
         handlers.on(Entry.TermOver.class, over -> lapses.endTerm(over.owner(), over.passedMs()));
         handlers.on(Entry.OpenShares.class, open -> leaseManager.shares().open(open.version(), open.quotas()));
         handlers.always(Entry.KeepLoan.class, keep -> lapses.keep(keep.owner()));
-        handlers.on(Entry.SignOver.class, signed -> lapses.signOver(signed.version(), signed.longestS()));
+        handlers.on(
+                Entry.SignOver.class,
+                signed -> signed.onlyShortens()
+                        ? lapses.shorten(signed.longestS())
+                        : lapses.signOver(signed.version(), signed.longestS()));
         handlers.on(Entry.PassOn.class, passed -> lapses.passOn(passed.resource(), passed.heir()));
         handlers.always(
                 Entry.Cosign.class,

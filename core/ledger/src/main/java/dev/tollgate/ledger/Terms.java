@@ -277,6 +277,13 @@ public record Terms(
                 granted, lapsesHeard, shares, held, kept, with(heirs, Map.of(resource, heir)), cosigners, others);
     }
 
+    Terms shortening(Map<Integer, Long> longestS) {
+        Map<Integer, Signer> shorter = new TreeMap<>(signers);
+        shorter.replaceAll((closed, signer) ->
+                new Signer(signer.cell, Math.min(signer.longestS, longestS.getOrDefault(closed, signer.longestS))));
+        return new Terms(granted, lapsesHeard, shares, held, kept, heirs, cosigners, shorter);
+    }
+
     Terms signingOver(Map<Integer, Signer> owners) {
         Map<Integer, List<Integer>> others = new TreeMap<>(cosigners);
         others.keySet().removeAll(owners.keySet());

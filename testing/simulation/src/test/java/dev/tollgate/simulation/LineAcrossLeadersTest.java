@@ -14,6 +14,7 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -94,6 +95,17 @@ class LineAcrossLeadersTest {
                 line(24, 3, "urgent@b", "x", 50, 5000, 4));
 
         assertThat(admitted(trace, PLAIN)).containsExactly("long@b", "short@b", "urgent@b", "large@a");
+    }
+
+    @Test
+    @KnownBug("NEW2225")
+    void anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom() {
+        List<TraceLine> trace = List.of(
+                line(0, 30, "long@a", "x", 50, 1000, 0),
+                line(1, 3, "large@a", "large", 100, 1000, 40),
+                line(20, 3, "urgent@b", "x", 30, 1e9, 0));
+
+        assertThat(admitted(trace, PLAIN)).contains("urgent@b");
     }
 
     @Test

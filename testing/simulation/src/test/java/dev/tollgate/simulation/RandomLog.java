@@ -134,7 +134,8 @@ final class RandomLog {
                 estate.has(Capability.SIGNED_OVER_LOANS) && oneIn(4)
                         ? new Entry.SignOver(
                                 estate.charter().version(),
-                                closed.stream().collect(Collectors.toMap(index -> index, index -> 90L, Math::max)))
+                                closed.stream().collect(Collectors.toMap(index -> index, index -> 90L, Math::max)),
+                                false)
                         : pick(List.of(
                                 new Entry.KeepLoan(other),
                                 new Entry.PassOn(resource, other),

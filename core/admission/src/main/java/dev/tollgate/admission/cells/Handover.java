@@ -122,7 +122,7 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
     private long usedByTheFormerOwnersCount() {
         return use(move().formerOwner())
                 - signedOver()
-                        .mapToLong(loan -> Math.max(0, loan.amount() - mostLeftTo(loan.borrower())))
+                        .mapToLong(loan -> Math.max(0, loan.amount() - mostUsedBy(loan.borrower())))
                         .sum();
     }
 
@@ -140,7 +140,11 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
 
     /** The former owner knew of all use. Without it, every cell must speak for itself. */
     private long usedByTheLiving() {
-        return living().mapToLong(cell -> Math.min(use(cell), mostLeftTo(cell))).reduce(0, Handover::sum);
+        return living().mapToLong(this::mostUsedBy).reduce(0, Handover::sum);
+    }
+
+    private long mostUsedBy(int cell) {
+        return Math.min(use(cell), mostLeftTo(cell));
     }
 
     /** What this cell's own log shows, which holds though that cell is silent. */

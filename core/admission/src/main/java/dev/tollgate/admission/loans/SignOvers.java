@@ -2,12 +2,15 @@ package dev.tollgate.admission.loans;
 
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Ownership;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +38,7 @@ final class SignOvers {
     private final Map<Integer, Leaving> leaving = new TreeMap<>();
 
     private boolean uncommitted;
+    private long shortenedAt = Timeline.LONG_AGO;
 
     SignOvers(LeaderContext context, IntFunction<BorrowedLoan> loanFrom, Runnable onCoverChange) {
         this.context = context;
@@ -51,7 +55,7 @@ final class SignOvers {
         if (uncommitted || !states.estate().has(Capability.SIGNED_OVER_LOANS)) {
             return;
         }
-        Map<Integer, Long> starting = new TreeMap<>();
+        List<Integer> starting = new ArrayList<>();
         Map<Integer, Long> ready = new TreeMap<>();
         for (Ownership.Move move : states.estate().moves()) {
             int closed = move.from();
@@ -60,17 +64,21 @@ final class SignOvers {
             if (former.isEmpty()) {
                 leaving.remove(closed);
             } else if (step == null && isSettled(closed) && isAnsweredForByItsOwner(closed)) {
-                starting.put(closed, Terms.TERM_MS);
+                starting.add(closed);
             } else if (step != null && former.stream().allMatch(loan -> loan.hasTermFromAfter(step.since))) {
                 ready.put(closed, step.longestS);
             }
+        }
+        if (context.time().now() - shortenedAt >= Timeline.SECOND) {
+            shortenedAt = context.time().now();
+            shorten();
         }
         if (!starting.isEmpty()) {
             start(starting);
         }
         if (!ready.isEmpty()) {
             uncommitted = true;
-            context.proposals().add(new Entry.SignOver(states.version(), ready), outcome -> {
+            context.proposals().add(new Entry.SignOver(states.version(), ready, false), outcome -> {
                 uncommitted = false;
                 ready.keySet().forEach(leaving::remove);
                 onCoverChange.run();
@@ -101,18 +109,49 @@ final class SignOvers {
     }
 
     /** A loan that was signed over before keeps its figure, since its lender is not asked again. */
-    private void start(Map<Integer, Long> longestMs) {
-        for (HeldLease lease : context.leases().all()) {
-            for (int resource : lease.claims().resources()) {
-                longestMs.computeIfPresent(resource, (same, ms) -> Math.max(ms, lease.lengthMs()));
-            }
-        }
+    private void start(List<Integer> resources) {
         long stamp = context.time().stamp();
-        longestMs.forEach((closed, ms) -> {
+        longestLeasesS(resources).forEach((closed, seconds) -> {
             Terms.Signer last = terms().signers().get(closed);
-            leaving.put(closed, new Leaving(stamp, last == null ? (ms + 999) / 1000 : last.longestS()));
+            leaving.put(closed, new Leaving(stamp, last == null ? seconds : last.longestS()));
             formerLoansOf(closed).forEach(loan -> loan.askForTermAfter(stamp));
         });
+    }
+
+    /** Once the longest lease has ended, a lender need not wait as long after this cell's fence. */
+    private void shorten() {
+        Map<Integer, Long> told = new TreeMap<>();
+        terms().signers().forEach((closed, signer) -> {
+            if (1000 * signer.longestS() > Terms.TERM_MS && states.get(closed).reserved() > 0) {
+                told.put(closed, signer.longestS());
+            }
+        });
+        if (told.isEmpty()) {
+            return;
+        }
+        Map<Integer, Long> shorter = longestLeasesS(told.keySet());
+        shorter.entrySet().removeIf(closed -> closed.getValue() >= told.getOrDefault(closed.getKey(), 0L));
+        if (!shorter.isEmpty()) {
+            context.proposals().add(new Entry.SignOver(states.version(), shorter, true), outcome -> {
+                for (int closed : shorter.keySet()) {
+                    loanFrom.apply(states.get(closed).resource().owner())
+                            .askForTermAfter(context.time().stamp());
+                }
+            });
+        }
+    }
+
+    /** By resource, and never less than a term. */
+    private Map<Integer, Long> longestLeasesS(Collection<Integer> resources) {
+        Map<Integer, Long> longestS = new TreeMap<>();
+        resources.forEach(resource -> longestS.put(resource, Terms.TERM_MS / 1000));
+        for (HeldLease lease : context.leases().all()) {
+            for (int resource : lease.claims().resources()) {
+                longestS.computeIfPresent(
+                        resource, (same, seconds) -> Math.max(seconds, (lease.lengthMs() + 999) / 1000));
+            }
+        }
+        return longestS;
     }
 
     private List<BorrowedLoan> formerLoansOf(int closed) {

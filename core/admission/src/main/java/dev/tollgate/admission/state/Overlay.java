@@ -4,6 +4,7 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A room in which altered copies stand in for some resources. It serves one plan, since the copies follow no change. */
@@ -39,11 +40,12 @@ final class Overlay implements Room {
         return overlay;
     }
 
-    static Room reconnected(Room base) {
+    static Room reaching(Room base, Predicate<ResourceState> answers) {
         Overlay overlay = new Overlay(base, base.drainsAreOver());
         for (int resource = 0; resource < base.count(); resource++) {
-            overlay.copies[resource] =
-                    base.reachable(resource) ? null : base.get(resource).copyReconnected();
+            ResourceState state = base.get(resource);
+            boolean reachable = answers.test(state);
+            overlay.copies[resource] = reachable == state.reachable() ? null : state.copyReachable(reachable);
         }
         return overlay;
     }

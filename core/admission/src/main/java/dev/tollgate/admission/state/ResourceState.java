@@ -377,9 +377,9 @@ public final class ResourceState implements Cloneable {
         return copy;
     }
 
-    ResourceState copyReconnected() {
+    ResourceState copyReachable(boolean answers) {
         ResourceState copy = copy();
-        copy.reachable = true;
+        copy.reachable = answers;
         return copy;
     }
 

@@ -7,6 +7,7 @@ import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The resources as a planner sees them. A plan often supposes that some claims have ended. It does so through an
@@ -43,9 +44,9 @@ public interface Room extends AvailableCapacity {
         return Overlay.of(this, claims, (state, amount) -> state.copyWithRoom(amount, false));
     }
 
-    /** As if every site and link answered. */
-    default Room reconnected() {
-        return Overlay.reconnected(this);
+    /** As if just those resources answered. */
+    default Room reaching(Predicate<ResourceState> answers) {
+        return Overlay.reaching(this, answers);
     }
 
     /** As if nothing ran, and of sites and links only those amounts were free. */

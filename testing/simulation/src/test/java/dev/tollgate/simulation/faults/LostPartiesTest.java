@@ -6,6 +6,8 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
@@ -110,6 +112,55 @@ class LostPartiesTest {
         regions.stage.runFor(10);
         assertThat(regions.stage.world.group(EU).leader().peek().loans())
                 .noneMatch(loan -> loan.borrower().equals("ap"));
+    }
+
+    @Test
+    void roomThatEndsWhileTheOldOwnerIsLostIsFreeAtOnce() {
+        regions.admit(regions.pinned(NA, "eu1", 1).withLeaseS(600));
+        String most = regions.admit(regions.pinned(NA, "eu1", 319).withLeaseS(600));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.stage.world.group(EU).stop();
+
+        regions.complete(most);
+        regions.stage.runFor(2);
+
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 320))).isFalse();
+        assertThat(regions.fits(regions.pinned(AP, "eu1", 319))).isTrue();
+    }
+
+    @Test
+    void aLongLeaseThatHasEndedSinceTheMoveDelaysNoFence() {
+        regions.admit(regions.pinned(AP, "eu1", 200).withLeaseS(30));
+        String day = regions.admit(regions.pinned(AP, "eu1", 1).withLeaseS(86_400));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.complete(day);
+        regions.stage.runFor(2);
+
+        regions.loseAndFence(AP);
+        regions.move(NA, List.of("eu1"), List.of(), 30);
+        regions.stage.runFor(100);
+
+        assertThat(regions.fits(regions.pinned(NA, "eu1", 320))).isTrue();
+    }
+
+    @Test
+    void aLongLeaseGrowsAtItsOwnSiteThoughASilentOwnersCopyIsCheaper() {
+        regions.admit(regions.pinned(NA, "na1", 290));
+        regions.admit(regions.pinned(NA, "eu1", 1));
+        String old = regions.admit(regions.pinned(NA, "na1", 2).withLeaseS(600));
+        regions.stage.runFor(1);
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(1.5);
+        List<String> copies = List.of("na1", "eu1");
+        Input either = new Input("", copies, 0, 4, 0, false, null, copies);
+
+        QueryRecord larger = regions.submit(Query.of("larger@na0", 8, List.of(either))
+                .withValue(1e9)
+                .withLeaseS(600)
+                .withReplaces(old));
+
+        assertThat(larger.mayRun()).isTrue();
+        assertThat(larger.lease().remainingS()).isGreaterThan(590);
     }
 
     @Test
