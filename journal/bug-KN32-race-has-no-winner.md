@@ -12,4 +12,6 @@ Three cells ask at once for a site's last 20 cores, while idle loans are out. Wi
 
 **Test.** `FalseRefusalsTest.ofThreeCellsThatRaceForTheLastRoomOneIsAdmitted`: 40 races each for a site, a site with a guarantee and a quota, with the three queries up to 0.2 s apart. Without the fix, the first race of each has no winner.
 
+**Run again.** On real processes, each of 15 races had a winner.
+
 **Cost.** In a tie, the owner's query wins whatever the values are.
