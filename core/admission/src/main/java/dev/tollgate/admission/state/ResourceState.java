@@ -377,6 +377,12 @@ public final class ResourceState implements Cloneable {
         return copy;
     }
 
+    ResourceState copyReachable(boolean answers) {
+        ResourceState copy = copy();
+        copy.reachable = answers;
+        return copy;
+    }
+
     /** A change to a copy would be lost, so it fails. */
     private ResourceState copy() {
         try {

@@ -10,6 +10,7 @@ import dev.tollgate.model.Lease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,11 @@ public final class DiskHistory implements History, AutoCloseable {
         } else if (event instanceof Event.Release release) {
             unwrittenEndings.put(release.id(), release.cause());
         }
+    }
+
+    @Override
+    public Optional<Instant> admittedAt(String id) {
+        return inTurn(open -> Optional.ofNullable(open.admission(id))).join().map(Event::time);
     }
 
     /** Hands what was appended to the writer. Waits only if the writer is far behind. */
