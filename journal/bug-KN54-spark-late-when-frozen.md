@@ -1,6 +1,6 @@
 # KN54. With Tollgate frozen, a Spark statement fails later than promised
 
-Status: open
+Status: fixed
 
 Tollgate's nodes are frozen while a Spark statement waits. It should fail within 10 s, but a try must first time out.
 
@@ -8,6 +8,7 @@ Tollgate's nodes are frozen while a Spark statement waits. It should fail within
 
 **Cause.** The client gives up only after a try has failed. [NEW203](bug-NEW203-outage-noticed-a-second-late.md) measured only killed nodes.
 
-**Right.** It fails within 10 s. No fix was tried.
+**Fix.** While every node is down, a call of the Java client that only reads ends with its patience, even during a try. Spark's probe is such a call.
+Unlike the timer that lost in NEW203, it does not end a wait for a slow node that answers its health checks.
 
-**No expected failure.** It was not tried.
+**Test.** `RetryTest.aReadOfFrozenNodesEndsWithItsPatience`. On real processes the statement had failed after 13.2 s.

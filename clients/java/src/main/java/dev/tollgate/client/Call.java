@@ -108,6 +108,12 @@ final class Call {
         return operation == null ? replyType == QueryRecord.class && !id.isEmpty() : operation.op() == Op.SUBMIT;
     }
 
+    boolean onlyReads() {
+        return operation != null
+                ? operation.op() == Op.GET
+                : document != null && document.method().equals("GET");
+    }
+
     boolean endsALease() {
         return operation != null && (operation.op() == Op.COMPLETE || operation.op() == Op.CANCEL);
     }

@@ -141,12 +141,30 @@ final class Dispatcher {
             call.stalledAt(node);
         }
         long soonestUs = Math.max(nowUs + pauseUs, call.barredUntilUs(choose(call, nowUs)));
-        if (soonestUs > call.dueUs() + options.patience().toMillis() * 1000
-                || nodes.stream().allMatch(NodeState::untrusted)) {
-            fail(call, "No node gave an answer. The last one tried was " + node.url + ": " + reply.detail());
-        } else {
-            sendLater(call, pauseUs);
+        long giveUpUs = call.dueUs() + options.patience().toMillis() * 1000;
+        String why = "No node gave an answer. The last one tried was " + node.url + ": " + reply.detail();
+        if (soonestUs > giveUpUs || nodes.stream().allMatch(NodeState::untrusted)) {
+            fail(call, why);
+            return;
         }
+        sendLater(call, pauseUs);
+        if (call.onlyReads() && !closed && allAreDown()) {
+            cutShort(call, giveUpUs - nowUs, why);
+        }
+    }
+
+    /** A try at a frozen node takes seconds to fail. One that could change something is waited for, since its answer matters. */
+    private void cutShort(Call read, long afterUs, String why) {
+        int failures = read.failures;
+        loop.after(afterUs, () -> {
+            if (read.failures == failures && allAreDown()) {
+                fail(read, why);
+            }
+        });
+    }
+
+    private boolean allAreDown() {
+        return nodes.stream().noneMatch(NodeState::up);
     }
 
     private void sendLater(Call call, long pauseUs) {

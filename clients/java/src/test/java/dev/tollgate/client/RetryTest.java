@@ -222,6 +222,19 @@ class RetryTest extends ClientRig {
     }
 
     @Test
+    void aReadOfFrozenNodesEndsWithItsPatience() {
+        first.paused = true;
+        BlockingClient client = client(
+                        options -> options.withUrls(List.of(first.url())).withPatience(Duration.ofMillis(9500)))
+                .blocking();
+        long startUs = loop.micros();
+
+        assertThatThrownBy(() -> client.get("q")).hasMessageContaining("No node");
+
+        assertThat(loop.micros() - startUs).isBetween(9_000_000L, 9_600_000L);
+    }
+
+    @Test
     void aRefusalIsNotRetried() {
         first.script = (op, id) ->
                 id.equals("bad") ? FakeNode.problem(400, 0) : FakeNode.record(409, id, new Lease(Lease.State.HELD, 9));
