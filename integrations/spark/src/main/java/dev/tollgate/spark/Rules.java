@@ -26,8 +26,7 @@ final class Rules {
             "spark.databricks.delta.optimizeMetadataQuery.enabled",
             "spark.sql.adaptive.enabled",
             "spark.sql.optimizer.dynamicPartitionPruning.enabled",
-            "spark.sql.optimizer.runtime.bloomFilter.enabled",
-            "spark.sql.sources.bucketing.enabled");
+            "spark.sql.optimizer.runtime.bloomFilter.enabled");
 
     private Rules() {}
 

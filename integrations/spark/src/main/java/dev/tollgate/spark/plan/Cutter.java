@@ -70,7 +70,8 @@ public final class Cutter {
 
     private List<Fragment> cut(SparkPlan whole, Need need) {
         Plans.nodes(whole).forEach(Steps::check);
-        SparkPlan plan = withLimitsPushedDown(whole);
+        boolean needsOnlyRows = need == Need.ROWS && Plans.nodes(whole).allMatch(step -> Steps.need(step) == Need.ROWS);
+        SparkPlan plan = withLimitsPushedDown(needsOnlyRows ? Buckets.avoided(whole) : whole);
         add(kindOf(plan, need), plan, need);
         return made;
     }
@@ -112,7 +113,7 @@ public final class Cutter {
             fragment.feed(shuffle.child(), shared(shuffle, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
-            scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
+            scan.keepsPartitions |= Buckets.areReadBy(step) || (need != Need.ROWS && fragment.kind != Kind.SPLIT);
             if (!fragment.scans.contains(scan)) {
                 fragment.scans.add(scan);
             }
@@ -169,7 +170,7 @@ public final class Cutter {
     /** Whether it gives the same rows however its one scan is divided. */
     private boolean splits(SparkPlan step) {
         if (step instanceof FileSourceScanExec) {
-            return true;
+            return !Buckets.areReadBy(step);
         }
         SparkPlan streamed = streamedChild(step);
         return (Steps.runsOnEachShard(step) || isPartial(step))
@@ -189,6 +190,7 @@ public final class Cutter {
     private static boolean needsOneSite(SparkPlan step) {
         SparkPlan streamed = step instanceof Exchange ? null : streamedChild(step);
         return Steps.joinsLargeTables(step)
+                || Buckets.areReadBy(step)
                 || Steps.need(step) != Need.ROWS
                 || (streamed != null && needsOneSite(streamed));
     }

@@ -158,7 +158,7 @@ public final class Steps {
 
     static void check(SparkPlan step) {
         boolean unknownSource = step instanceof FileSourceScanExec scan
-                ? scan.stream().isDefined() || scan.bucketedScan()
+                ? scan.stream().isDefined()
                 : step.children().isEmpty() && !isKnown(step);
         if (unknownSource) {
             throw unknownSource(step.nodeName());

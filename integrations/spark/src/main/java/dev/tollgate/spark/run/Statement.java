@@ -79,8 +79,8 @@ public final class Statement implements AutoCloseable {
         return run(plan, Cutter::cut, true, check);
     }
 
-    /** For a cache or an RDD. */
-    Result runKeepingPartitions(SparkPlan plan, Consumer<Residency> check) {
+    /** For a cache, an RDD, or a write that makes a file of each partition. */
+    public Result runKeepingPartitions(SparkPlan plan, Consumer<Residency> check) {
         return run(plan, Cutter::cutKeepingPartitions, true, check);
     }
 

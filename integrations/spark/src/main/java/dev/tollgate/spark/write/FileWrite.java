@@ -4,6 +4,7 @@ import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.PinnedRdd;
 import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.run.HomeLease;
@@ -11,6 +12,7 @@ import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.run.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -63,7 +65,10 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
                 .findFirst()
                 .orElseThrow();
         try (Statement statement = query.statement()) {
-            Statement.Result result = statement.run(query.plan(), rows -> destinations.check(insert, rows));
+            Consumer<Residency> check = rows -> destinations.check(insert, rows);
+            Statement.Result result = keepsLayout(query.plan())
+                    ? statement.runKeepingPartitions(query.plan(), check)
+                    : statement.run(query.plan(), check);
             boolean deletesFirst = destinations.deletesFirst(insert);
             Executors.Pins pins = statement.application.executors.pins();
             String home = statement.application.settings.home();
@@ -107,7 +112,12 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
             return true;
         }
         LogicalPlan query = insert.query() instanceof WriteFiles files ? files.child() : insert.query();
-        LogicalPlan rows = query instanceof Sort sort && !sort.global() ? sort.child() : query;
+        // The writer adds a sort of its own, by just the columns that it needs.
+        LogicalPlan rows = query instanceof Sort sort
+                        && !sort.global()
+                        && sort.order().size() == insert.requiredOrdering().size()
+                ? sort.child()
+                : query;
         return rows.exists(step -> step instanceof Sort
                 || step instanceof RepartitionOperation
                 || step instanceof RebalancePartitions

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -178,6 +179,33 @@ class TaskWatchTest {
             while (grandchild.info().command().isPresent()) {
                 Thread.sleep(10);
             }
+        }
+    }
+
+    @Test
+    @KnownBug("NEW2263")
+    void aThreadThatATaskHasStartedIsStoppedWithItsLease() throws InterruptedException {
+        try (Slots slots = slots(() -> began.getCount() > 0 ? Duration.ofHours(1) : Duration.ZERO)) {
+            var unused = slots.during(
+                    spark.sparkContext(),
+                    () -> JavaSparkContext.fromSparkContext(spark.sparkContext())
+                            .parallelize(List.of(1), 1)
+                            .foreachAsync(row -> CompletableFuture.runAsync(
+                                            () -> {
+                                                began.countDown();
+                                                try {
+                                                    mayEnd.await();
+                                                } catch (InterruptedException kill) {
+                                                    interrupted.countDown();
+                                                }
+                                            },
+                                            Threads::start)
+                                    .join()));
+            began.await();
+
+            assertThat(interrupted.await(10, TimeUnit.SECONDS))
+                    .as("the thread was stopped")
+                    .isTrue();
         }
     }
 }
