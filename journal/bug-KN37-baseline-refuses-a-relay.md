@@ -1,6 +1,6 @@
 # KN37. Kubernetes' `baseline` policy refuses a relay's pod
 
-Status: open
+Status: fixed
 
 A relay has a folder that is not `immutable`. Under the `baseline` or `restricted` Pod Security Standard, its pod should be refused. Its `setpriv` command has run under no container runtime.
 
@@ -8,6 +8,9 @@ A relay has a folder that is not `immutable`. Under the `baseline` or `restricte
 
 **Cause.** The container starts as root and adds `CAP_LEASE`, [to learn whether a file is being written](file-versions.md).
 
-**Right.** The relay deploys, as in 0.3.0. No fix was tried.
+**Fix.** A file's owner may ask too, and `baseline` allows `CAP_SETUID`. So the pod has only that. The relay opens a file as its own user, and takes the owner's ID on that one thread, for the question alone.
+The `restricted` policy is [NEW2266](bug-NEW2266-restricted-refuses-a-relay.md).
 
-**Expected failure.** `testing/bugs/run --scripts KN37` shows it. It only reads the manifests. No Kubernetes was run.
+**Cost.** A relay that is taken over can read any user's files in its own read-only volumes.
+
+**Tests.** `FileStampsTest.anotherUsersFileIsRefusedUnlessTheRelayHasCapLease`, and `testing/kubernetes/check`. No Kubernetes was run.

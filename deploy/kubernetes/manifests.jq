@@ -42,12 +42,13 @@ def folder_claims:
 
 def probe(path): {httpGet: {scheme: "HTTPS", path: path, port}, timeoutSeconds: 5};
 
-# Only with CAP_LEASE may a relay ask whether a file of another user is being written. Kubernetes gives capabilities to
+# Only a file's owner may ask whether it is being written, without the CAP_LEASE that the baseline policy forbids.
+# With CAP_SETUID, the relay asks as the owner. Kubernetes gives capabilities to
 # root alone, so the container starts as root, and setpriv at once becomes the usual user with that one capability.
-def with_cap_lease:
-  .command = ["setpriv", "--reuid=65532", "--regid=65532", "--keep-groups", "--inh-caps=-all,+lease", "--ambient-caps=+lease"]
+def with_cap_setuid:
+  .command = ["setpriv", "--reuid=65532", "--regid=65532", "--keep-groups", "--inh-caps=-all,+setuid", "--ambient-caps=+setuid"]
     + .command
-  | .securityContext *= {runAsNonRoot: false, runAsUser: 0, runAsGroup: 65532, capabilities: {add: ["LEASE", "SETUID"]}};
+  | .securityContext *= {runAsNonRoot: false, runAsUser: 0, runAsGroup: 65532, capabilities: {add: ["SETUID"]}};
 
 def container($data_dir): {
   name: "node",
@@ -85,7 +86,7 @@ def pod($data_dir): {
       runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: "OnRootMismatch", seccompProfile: {type: "RuntimeDefault"}}
       # Each new pod would otherwise draw a level, and relabel its volume. After a crash, that unseals the folder.
       + if .role == "replica" then {seLinuxOptions: {level: "s0:c740,c741"}} else {} end),
-    containers: [if all(.folders[]; .immutable) then container($data_dir) else container($data_dir) | with_cap_lease end],
+    containers: [if all(.folders[]; .immutable) then container($data_dir) else container($data_dir) | with_cap_setuid end],
     volumes: [
       {name: "config", secret: {secretName: .service, defaultMode: 288}},
       {name: "run", emptyDir: {}},

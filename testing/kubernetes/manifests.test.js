@@ -163,10 +163,10 @@ const PROMISES = {
       for (const { config, container, pod } of nodesOf(manifests)) {
         const { capabilities, runAsNonRoot } = { ...pod.securityContext, ...container.securityContext };
         const asksForLeases = (config.relay?.folders ?? []).some((folder) => !folder.immutable);
-        assert.deepEqual(capabilities, { drop: ["ALL"], ...(asksForLeases && { add: ["LEASE", "SETUID"] }) });
+        assert.deepEqual(capabilities, { drop: ["ALL"], ...(asksForLeases && { add: ["SETUID"] }) });
         assert.equal(runAsNonRoot, !asksForLeases);
         assert.equal(
-          /^setpriv --reuid=65532 .*--ambient-caps=\+lease /.test(container.command.join(" ")),
+          /^setpriv --reuid=65532 .*--ambient-caps=\+setuid /.test(container.command.join(" ")),
           asksForLeases,
         );
       }

@@ -1,7 +1,7 @@
 """What the Kubernetes manifests ask of the cluster. It only reads them, and needs jq.
 
 selinux (RV1): a replica's pod has no SELinux level, so each new pod relabels its volume, which unseals the folder.
-baseline (KN37): a relay's pod adds a capability that the `baseline` Pod Security Standard forbids.
+restricted (NEW2266): a relay's pod starts as root, which the `restricted` Pod Security Standard forbids.
 CONTROL=1 makes the relay's folder `immutable`.
 """
 
@@ -28,8 +28,8 @@ def case(policy: str) -> Verdict:
         replicas = need([name for name, spec in pods.items() if spec.get("volumeClaimTemplates")], "pods with volumes")
         unlabelled = [name for name in replicas if "seLinuxOptions" not in json.dumps(pods[name])]
         return not unlabelled, f"these pods have a volume and no SELinux level: {unlabelled}"
-    forbidden = [name for name, spec in pods.items() if '"LEASE"' in json.dumps(spec)]
-    return not forbidden, f"these pods add CAP_LEASE: {forbidden}"
+    forbidden = [name for name, spec in pods.items() if '"runAsUser": 0' in json.dumps(spec)]
+    return not forbidden, f"these pods start as root: {forbidden}"
 
 
 main(case)

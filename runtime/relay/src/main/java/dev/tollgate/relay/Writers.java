@@ -69,6 +69,9 @@ final class Writers {
         int statfs(byte[] path, long[] answer) throws LastErrorException;
 
         int close(int descriptor);
+
+        /** For this thread alone. It returns the former one, and without CAP_SETUID changes nothing. */
+        int setfsuid(int user);
     }
 
     private static final class Loading {
@@ -144,11 +147,37 @@ final class Writers {
         try {
             // Such a writer raises SIGIO here, which would end the process. SIGURG is ignored.
             libc.fcntl(descriptor, F_SETSIG, SIGURG);
-            libc.fcntl(descriptor, F_SETLEASE, F_RDLCK);
-            libc.fcntl(descriptor, F_SETLEASE, F_UNLCK);
+            takeAndDropLease(descriptor);
+        } catch (LastErrorException fault) {
+            if (fault.getErrorCode() != EACCES) {
+                throw fault;
+            }
+            takeAndDropLeaseAsOwner(descriptor, fault);
         } finally {
             libc.close(descriptor);
         }
+    }
+
+    /** Kubernetes' baseline policy allows CAP_SETUID, and not CAP_LEASE. The file was opened as the relay's own user. */
+    private static void takeAndDropLeaseAsOwner(int descriptor, LastErrorException refusal) {
+        int self;
+        try {
+            self = Libc.INSTANCE.setfsuid(
+                    (Integer) Files.getAttribute(Path.of("/proc/self/fd/" + descriptor), "unix:uid"));
+        } catch (IOException unknownOwner) {
+            refusal.addSuppressed(unknownOwner);
+            throw refusal;
+        }
+        try {
+            takeAndDropLease(descriptor);
+        } finally {
+            Libc.INSTANCE.setfsuid(self);
+        }
+    }
+
+    private static void takeAndDropLease(int descriptor) {
+        Libc.INSTANCE.fcntl(descriptor, F_SETLEASE, F_RDLCK);
+        Libc.INSTANCE.fcntl(descriptor, F_SETLEASE, F_UNLCK);
     }
 
     /** As a C string. Only a path's URI has its very bytes: its text is decoded as the locale says. */
