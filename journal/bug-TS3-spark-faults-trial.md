@@ -9,3 +9,5 @@ A tester that was a model ran `testing/spark/run faults`, and got "no files are 
 **Fix.** That case's statement drops half of its rows, and so has files at both sites. The check is the same.
 
 The case of a lost site now stops the site's processes before it cuts it off. On busy cores the command that cuts took longer to start than the transfer lasted.
+
+`testing/spark/run faults` was run again after the fix, and every check passed.

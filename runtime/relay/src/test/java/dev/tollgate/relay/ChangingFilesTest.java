@@ -4,8 +4,8 @@ import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tollgate.testing.Needs;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -173,7 +173,7 @@ class ChangingFilesTest {
 
     @Test
     void aTmpfsIsServedOnlyAsAnImmutableFolder() throws Exception {
-        assumeTrue(Files.getFileStore(memory).type().equals("tmpfs"));
+        Needs.require(Files.getFileStore(memory).type().equals("tmpfs"), "There is no tmpfs");
         Files.writeString(memory.resolve("kept"), "rows");
         HttpResponse<byte[]> answer = rig.get("c", "fast/inputs/0/files/memory/kept");
         assertThat(answer.statusCode()).isEqualTo(403);

@@ -1,11 +1,11 @@
 package dev.tollgate.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.testing.Needs;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import java.io.BufferedReader;
@@ -50,7 +50,7 @@ class FileStampsTest {
         String script = "mount --bind -o ro \"$0\" \"$0\" && echo mounted && exec cat";
         Process mount = new ProcessBuilder("unshare", "-rm", "sh", "-c", script, root.toString()).start();
         try (BufferedReader said = mount.inputReader()) {
-            assumeTrue("mounted".equals(said.readLine()));
+            Needs.require("mounted".equals(said.readLine()), "No mount namespace can be made");
             Path readOnly = Path.of("/proc/" + mount.pid() + "/root" + root);
             for (int i = 0; i < 10; i++) {
                 settleDuringAWrite(root, readOnly, ExtendedOpenOption.DIRECT);
@@ -63,7 +63,7 @@ class FileStampsTest {
     @Test
     void settlingChangesNothing(@TempDir Path root) throws Exception {
         Path path = Files.writeString(root.resolve("file"), "rows");
-        assumeTrue(Files.getFileStore(path).supportsFileAttributeView("user"));
+        Needs.require(Files.getFileStore(path).supportsFileAttributeView("user"), "Files have no user attributes");
         Files.setAttribute(path, "user:kept", new byte[] {1});
         FileStamps before = FileStamps.of(path);
 
@@ -93,18 +93,19 @@ class FileStampsTest {
     @Test
     void anotherUsersFileIsRefusedUnlessTheRelayHasCapLease(@TempDir Path root) throws Exception {
         Path path = Files.writeString(root.resolve("file"), "rows");
-        assumeTrue(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give a file away.");
+        Needs.require(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give a file away");
         Files.setAttribute(path, "unix:uid", 65_000);
 
         assertThat(settleWith("-all", path)).contains("CAP_LEASE");
         assertThat(settleWith("-all,+lease", path)).isEqualTo("settled");
+        assertThat(settleWith("-all,+setuid", path)).isEqualTo("settled");
     }
 
     @Test
     void aRelayThatMayNotAskAboutItsFilesIsNotHealthy(@TempDir Path root) throws Exception {
         Path path =
                 Files.writeString(Files.createDirectory(root.resolve("table")).resolve("file"), "rows");
-        assumeTrue(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give a file away.");
+        Needs.require(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give a file away");
         Files.setAttribute(path, "unix:uid", 65_000);
 
         assertThat(firstLineOf(Start.class, "-all", root.toString())).contains("CAP_LEASE");
@@ -113,7 +114,7 @@ class FileStampsTest {
 
     @Test
     void aRelayThatCannotLoadItsLibrarySaysSoAtItsStart(@TempDir Path root) throws Exception {
-        assumeTrue(Files.getAttribute(root, "unix:uid").equals(0), "Only root can limit capabilities.");
+        Needs.require(Files.getAttribute(root, "unix:uid").equals(0), "Only root can limit capabilities");
         assertThat(firstLineOf(Start.class, "-all", root.toString(), "jna.nounpack", "jna.nosys"))
                 .contains("noexec");
     }

@@ -29,6 +29,9 @@ final class Estate {
     /** The cheapest way from sin to fra is through iad. */
     static final Map<String, Double> USD_PER_GB = Map.of("fra iad", 0.02, "iad sin", 0.05, "fra sin", 0.12);
 
+    /** As relays have by default. Without it, a reserved rate is also a ceiling, which a trial can check. */
+    final boolean hasSpare;
+
     private final Processes processes;
     private final List<Lake.Folder> tables;
     private final Path dir;
@@ -36,8 +39,9 @@ final class Estate {
     private SecureNodes secure;
 
     /** {@code rttMs} 0 leaves the emulated WAN out. */
-    Estate(Processes processes, Lake lake, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
-        this(processes, lake.folders(), gbps, rttMs, usdPerGb, CORES);
+    Estate(Processes processes, Lake lake, double gbps, int rttMs, Map<String, Double> usdPerGb, boolean hasSpare)
+            throws IOException {
+        this(processes, lake.folders(), gbps, rttMs, usdPerGb, CORES, hasSpare);
         tollgate(
                 "up",
                 "--topology",
@@ -53,7 +57,7 @@ final class Estate {
 
     /** With TLS and tokens, and room for many statements at once. It has no emulated WAN. */
     static Estate secure(Processes processes, List<Lake.Folder> tables) throws Exception {
-        Estate estate = new Estate(processes, tables, 100, 0, USD_PER_GB, 1000);
+        Estate estate = new Estate(processes, tables, 100, 0, USD_PER_GB, 1000, true);
         estate.secure = new SecureNodes(processes, estate.dir);
         for (JsonNode node : estate.nodes(".*", ".*")) {
             estate.secure.awaitHealth(node.get("url").asText());
@@ -67,8 +71,10 @@ final class Estate {
             double gbps,
             int rttMs,
             Map<String, Double> usdPerGb,
-            int cores)
+            int cores,
+            boolean hasSpare)
             throws IOException {
+        this.hasSpare = hasSpare;
         this.processes = processes;
         this.tables = tables;
         dir = Files.createTempDirectory(processes.folder, "tollgate");
@@ -118,11 +124,10 @@ final class Estate {
                         links,
                         "tenants",
                         List.of(Map.of("name", SMALL_TENANT, "max_cores", 2))));
-        // On the emulated WAN, trials catch transfers halfway and check each link's reserved rate, so they have no
-        // spare.
+
         Processes.JSON.writeValue(
                 dir.resolve("expose.json").toFile(),
-                rttMs > 0 ? Map.of("folders", folders, "spare_up_to", 0) : Map.of("folders", folders));
+                hasSpare ? Map.of("folders", folders) : Map.of("folders", folders, "spare_up_to", 0));
     }
 
     void tollgate(Object... arguments) {

@@ -34,6 +34,34 @@ record Layouts(Trial trial, Analyst analyst) {
         System.out.println("== " + dealt + "\n   " + files.size() + " files");
         trial.checks.that(
                 files.size() == 7 && files.equals(files(trial.reference, dealt)), "they are not plain Spark's");
+        followTheScan();
+    }
+
+    /** How a scan is divided depends on the number of cores, unless this is set. */
+    private void followTheScan() throws IOException {
+        Path buckets = trial.lake.root().resolve("written/buckets");
+        String table = " USING parquet CLUSTERED BY (k) INTO 4 BUCKETS LOCATION '" + buckets + "'";
+        trial.reference.rows("CREATE TABLE buckets" + table + " AS SELECT id, id % 37 AS k FROM range(0, 4000, 1, 1)");
+        analyst.rows("CREATE TABLE buckets (id BIGINT, k BIGINT)" + table);
+        List<Analyst> sides = List.of(analyst, trial.reference);
+        sides.forEach(side -> side.rows("SET spark.sql.files.minPartitionNum = 6"));
+        for (String query : List.of(
+                "SELECT id" + SOME + " SORT BY id",
+                "SELECT /*+ REPARTITION(3) */ id" + SOME + " SORT BY id",
+                "SELECT /*+ REPARTITION(1) */ k, sum(id) FROM buckets TABLESAMPLE (10 PERCENT) REPEATABLE (3) GROUP BY k SORT BY k")) {
+            System.out.println("== " + query);
+            trial.checks.that(
+                    rowsByFile(analyst, query).equals(rowsByFile(trial.reference, query)),
+                    "its files are not plain Spark's");
+        }
+        sides.forEach(side -> side.rows("RESET spark.sql.files.minPartitionNum"));
+    }
+
+    /** Spark promises no order after a shuffle. */
+    private List<List<String>> rowsByFile(Analyst side, String query) throws IOException {
+        return files(side, query).stream()
+                .map(lines -> lines.stream().sorted().toList())
+                .toList();
     }
 
     /** The lines of each, in the order of their names. */

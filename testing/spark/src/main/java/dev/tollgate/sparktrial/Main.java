@@ -26,8 +26,14 @@ public final class Main {
             "sessions",
             "thrift",
             "safety",
-            "delta");
+            "delta",
+            "spare",
+            "spare-faults");
     private static final double GBPS = 0.1;
+
+    /** So that a transfer on spare can be caught halfway. */
+    private static final double SLOW_GBPS = 0.005;
+
     private static final int RTT_MS = 20;
 
     private Main() {}
@@ -56,11 +62,13 @@ public final class Main {
 
     private static void run(String mode, Processes processes, Checks checks) throws Exception {
         switch (mode) {
-            case "demo" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "demo" -> new Demo(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run(false);
             case "corners" -> new Corners(new Trial(processes, checks, GBPS, RTT_MS)).run();
-            case "safety" -> new Safety(new Trial(processes, checks, GBPS, RTT_MS)).run();
+            case "safety" -> new Safety(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run();
             case "delta" -> new DeltaTables(new Trial(processes, checks, 100, 0)).run();
-            case "faults" -> new Faults(new Trial(processes, checks, GBPS, RTT_MS)).run(false);
+            case "faults" -> new Faults(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run(false);
+            case "spare" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(true);
+            case "spare-faults" -> new Faults(new Trial(processes, checks, SLOW_GBPS, RTT_MS)).run(false);
             case "compare" -> new Comparison(processes, checks, Comparison.Scope.fromEnvironment()).run();
             case "compare-short" -> new Comparison(processes, checks, Comparison.Scope.SHORT).run();
             case "scheduling" -> new Scheduling(new Trial(processes, checks, 100, 0)).run();
@@ -90,9 +98,9 @@ public final class Main {
             case "overhead" -> new Overhead(new Trial(processes, checks, 100, 0)).run();
             case "sizes" -> new SizeErrors(new Trial(processes, checks, 100, 0)).run();
             // The kernel's links have no delay, so the emulated ones get next to none.
-            case "overload" -> new Overload(processes, new Trial(processes, checks, Overload.GBPS, 1)).run();
+            case "overload" -> new Overload(processes, Trial.withoutSpare(processes, checks, Overload.GBPS, 1)).run();
             default -> {
-                Trial trial = new Trial(processes, checks, GBPS, RTT_MS);
+                Trial trial = Trial.withoutSpare(processes, checks, GBPS, RTT_MS);
                 new Demo(trial).run(true);
                 new Faults(trial).run(true);
             }

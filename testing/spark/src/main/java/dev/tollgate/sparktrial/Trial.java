@@ -20,6 +20,16 @@ final class Trial {
 
     /** {@code usdPerGb} has a link for each two sites that it names. */
     Trial(Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
+        this(processes, checks, gbps, rttMs, usdPerGb, true);
+    }
+
+    static Trial withoutSpare(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
+        return new Trial(processes, checks, gbps, rttMs, Estate.USD_PER_GB, false);
+    }
+
+    private Trial(
+            Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb, boolean hasSpare)
+            throws IOException {
         this.processes = processes;
         this.checks = checks;
         System.out.println(
@@ -29,7 +39,7 @@ final class Trial {
         CompletableFuture<Void> written = CompletableFuture.runAsync(() -> lake.generate(reference));
         spark = new SparkCluster(processes);
         written.join();
-        estate = new Estate(processes, lake, gbps, rttMs, usdPerGb);
+        estate = new Estate(processes, lake, gbps, rttMs, usdPerGb, hasSpare);
     }
 
     /** A driver with the extension, which starts on less processor time and runs more slowly. */

@@ -11,6 +11,7 @@ import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.wan.LinkTraffic;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,19 +23,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A file at d is read at a, on a real cluster with the emulated WAN. Spare is off, so the reserved rate is a ceiling. */
+/** A file at d is read at a, on a real cluster with the emulated WAN. With spare off, the reserved rate is a ceiling. */
 @Timeout(300)
 class RelayIT {
     private static final int BYTES = 2_000_000;
 
     private final HttpClient http = HttpClient.newHttpClient();
 
-    @Test
-    void theBytesKeepToTheRouteTheRateAndTheLeaseAndAreBilled(@TempDir Path folder) throws Exception {
+    @ParameterizedTest(name = "spare_up_to: {0}")
+    @NullSource
+    @ValueSource(doubles = 0)
+    void theBytesKeepToTheRouteTheRateAndTheLeaseAndAreBilled(Double spareUpTo, @TempDir Path folder) throws Exception {
         byte[] data = new byte[BYTES];
         new Random(1).nextBytes(data);
         Path exposed = Files.createDirectory(folder.resolve("data"));
@@ -46,15 +51,17 @@ class RelayIT {
                                 new ExposedFolder("t", "d", exposed.toString(), null, null),
                                 new ExposedFolder(
                                         "later", "d", folder.resolve("not-yet").toString(), null, null)),
-                        0.0));
+                        spareUpTo));
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), options)) {
             String agent = cluster.nodes().node("a-agent-1").url() + "/v1/queries/";
             String relay = cluster.nodes().node("a-relay-1").url() + "/v1/queries/";
 
-            call("PUT", agent + "quick", query("quick", 2));
+            call("PUT", agent + "quick", query("quick", 2, 0.002));
             long start = System.nanoTime();
             assertThat(read(relay + "quick").readAllBytes()).isEqualTo(data);
-            assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(1.8);
+            if (spareUpTo != null) {
+                assertThat((System.nanoTime() - start) / 1e9).isGreaterThan(1.8);
+            }
             JsonNode traffic = call("GET", relay + "quick/traffic", "");
             assertThat(traffic.get("link_bytes")).hasToString("{\"c>a\":2000000,\"d>c\":2000000}");
             Map<String, Long> carried = cluster.wan().traffic().stream()
@@ -71,17 +78,22 @@ class RelayIT {
                             .expect(0))
                     .containsPattern("\"d>c\".*,0.002000,.*,0.002000\\s");
 
-            call("PUT", agent + "slow", query("slow", 600));
+            // On spare, only a file that no buffers can hold is sure to be unfinished.
+            try (RandomAccessFile file =
+                    new RandomAccessFile(exposed.resolve("file").toFile(), "rw")) {
+                file.setLength(100L * BYTES);
+            }
+            call("PUT", agent + "slow", query("slow", 600, 0.2));
             InputStream slow = read(relay + "slow");
             call("POST", agent + "slow/cancel", "");
             assertThatIOException().isThrownBy(slow::readAllBytes);
         }
     }
 
-    private static String query(String id, int seconds) {
+    private static String query(String id, int seconds, double gb) {
         return """
                 {"id": "%s", "duration_s": %d, "lease_s": 200, "max_wait_s": 60, "compute_sites": ["a"],
-                 "inputs": [{"sites": ["d"], "gb": 0.002, "cores": 1, "allowed_sites": ["a", "c", "d"]}]}""".formatted(id, seconds);
+                 "inputs": [{"sites": ["d"], "gb": %s, "cores": 1, "allowed_sites": ["a", "c", "d"]}]}""".formatted(id, seconds, gb);
     }
 
     private HttpResponse<InputStream> get(String query) throws Exception {
